@@ -118,6 +118,7 @@ class Yard {
   void report(const std::map<Time, std::string>& moves) {
     const Placement truck = cluster->find("truck");
     std::vector<protocol::PublishItem> items;
+    items.reserve(moves.size());
     for (const auto& [time, move] : moves) items.push_back({truck.federate, to_bytes(move), Tag{time}});
     const auto client =
         cluster->connect(truck.shard, cluster->leader_of(truck.shard).value(), [](const auto&) {});
