@@ -41,6 +41,15 @@ It may still watch for longer than the span lasts, since a member that is behind
 
 **The cost.** Params outside billing used to take effect at once, and now do after a second. An `apply` of code with the default trial of 2 s has three lead times in it, and a third watch if billing has new code.
 
+On the port, `--changes` makes its edits and ships code twice. Each version ran three times, in turn, on one 32-core host that other work shared, and more so during the runs of 0.4.0.
+
+| Missed brakes in each run | 0.4.0 | With trials |
+|---|---|---|
+| The reference port, of 6.6 million | 90,561 to 286,269 | None in all three |
+| A quarter of the field port, verified | 57,975 to 280,390 | None, 8,658 and 32,090 |
+
+The field port's ledger was exact each time, with no violation. The load differed, so this shows that the starts [need not be spread](schedules.md#3000-guards-at-one-tag), and not how much was gained. The field port's misses were not traced.
+
 ## What billing is
 
 The design had the `complete` federates, all that feed them, the later stages and their sinks. A model that tested it on paper found two holes, and showed both on 0.4.0.

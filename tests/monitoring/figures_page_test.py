@@ -107,10 +107,10 @@ class FiguresTest(BrowserRig):
 
     def test_the_graph_has_no_settings_while_the_page_has_no_reading(self):
         self.launch("at=0s,federates=guard[0..0],delay=1ms")
-        eventually("the budget", self.element("#graph text.badge").is_displayed)
+        self.await_text("#graph text.badge", "avoid within 400 ms")
         self.kill(0)
         self.await_text("#health", "No news")
-        self.assertFalse(self.element("#graph text.badge").is_displayed())
+        self.assertEqual(self.texts("#graph .setting"), [])
 
     def test_parts_of_a_graph_stand_close_with_the_tightest_budget_first(self):
         self.launch("at=0s,federates=guard[0..0],delay=1ms")
