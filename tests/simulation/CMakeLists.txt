@@ -9,7 +9,7 @@ if(TAGWARDEN_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-# About half a minute on any machine.
+# About a minute on any machine.
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 if(cores GREATER 12)
   set(cores 12)

@@ -20,7 +20,7 @@ CodeId build_module(World& world) { return ++world.devices.last_module; }
 
 /// A node that is away gets nothing, and may have to fetch it.
 void ship(World& world, CodeId module) {
-  const NodeId missed = world.dice.below(2 * world.nodes());
+  const NodeId missed = world.dice.below(std::size_t{2} * world.nodes());
   for (NodeId node = 0; node < world.nodes(); ++node) {
     const sim::Host& host = world.cluster.host(node);
     if (host.running() && !host.paused() && (node != missed || world.nodes() == 1))
@@ -128,7 +128,8 @@ class Applier final : private Desk, private apply::HarmWatch {
   }
 
   void pass_moment(std::string_view what) {
-    if (moments_left_ == 0 || --moments_left_ > 0) return;
+    if (moments_left_ == 0) return;
+    if (--moments_left_ > 0) return;
     world_.say("apply {} dies {}", author_, what);
     world_.count(fmt::format("releases: killed {}, after {} decisions", what, decisions_));
     throw ApplyDied{};
