@@ -52,7 +52,8 @@ None of these was built.
 - **Lazy loading switched off the check of arithmetic.** It compared the math functions that the loaded objects import, and at a node's greeting none is loaded any longer. It now reads the stored files, which also covers applied code. That had never been covered.
 - **The fail-safe process first checked for a module and then loaded it.** A test that deleted a killed node's folder at once fell between the two, and the drive was not stopped. It now takes its own copy when a load fails and the files are gone.
 - **The migration first wrote its list and left the enumerators to the start.** A host with a contradicting module would have been refused for good, since a list is never taken back. Every check now comes before the list is written.
-- **The migration gave sinks the host's module,** since no old log names theirs. With the next release already on the hosts, as was the habit, a ledger kept its logged code and its sink took the new: a check from outside billed 144 where both releases bill 120. A sink now takes the logged module that has its type. If the node's logs name none and its host's module has never run there, it takes the one that the node was last started with, which the times of the kept folders show.
+- **The migration gave sinks the host's module,** since no old log names theirs. With the next release already on the hosts, as was the habit, a ledger kept its logged code and its sink took the new: a check from outside billed 144 where both releases bill 120. A sink now takes the logged module that has its type. If the node's logs name none and its host's module has never run there, it takes the one that the node was last started with, which the times of the kept folders show. Devices were first left with the host's module, and a driver then fed its ledger by another release, which billed 1 for 10. They now follow the same rule.
+- **An upgrade that skipped the key `files` changed a bill.** A handler no longer found its tariff, and took its default. The migration now refuses a kept module that names a file which lies beside it and is not declared. Copying that file in was rejected, since it may be a key, and modules go to every node and into backups.
 - **A crash's place was given as `memfd:…`,** since all C++ is now loaded from memory. It is now the path under `code`.
 
 ## What it costs

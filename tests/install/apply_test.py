@@ -1,4 +1,4 @@
-"""Applied settings leave a sound history, which starts again only with the last file."""
+"""Applied settings leave a sound history, and `up` applies an edit that follows them."""
 
 import unittest
 
@@ -15,8 +15,8 @@ class ApplyTest(ScratchTest):
         self.shell("tagwarden verify . && tagwarden replay . --module quay.py")
         self.shell("tagwarden up federation.toml --data . --for 200ms")
         self.shell("sed -i 's/cents = 7/cents = 5/' federation.toml")
-        self.assertIn("account[0] has a change in its params",
-                      self.shell("tagwarden up federation.toml --data . --for 200ms", 1))
+        self.assertRegex(self.shell("tagwarden up federation.toml --data . --for 1s 2>&1"),
+                         r"(?s)so it is applied.*params.cents.*7 -> 5")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 #pragma once
 
-// No log of format 5 or earlier names the code of a sink. If the hosts have been given the next release, a
-// sink must not take that while the federates before it keep their own.
+// No log of format 5 or earlier names the code of a sink or a device. If the hosts have been given the next
+// release, those must not take it while the federates beside them keep their own.
 
 #include "folder/data_folder.hpp"
 

@@ -133,13 +133,9 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   for (const folder::PresentModule& module : present) add_lacking_types(catalog, module.catalog);
   require_fit(catalog, shards, "its host's code");
 
-  // A device takes the host's module, which may have been edited to find its keys.
-  const folder::Modules devices = folder::modules_of(catalog);
   folder::Modules modules =
       folder::modules_of(as_last_run(catalog, unseen, logged_types(folder),
                                      unseen.empty() ? abi::Catalog{} : types_last_started_with(folder)));
-  modules.list.devices = devices.list.devices;
-  for (const folder::StoredModule& module : devices.code) modules.add(module);
   modules.list.names = unplanned_names(folder, catalog);
   for (const CodeId code : folder::stored_codes(folder.path())) {
     if (const auto kept = folder::read_module(folder.path(), code)) modules.list.add(kept->digest());
