@@ -36,7 +36,7 @@ Three things were wrong in the first plan.
 - **Loading in the author's folder was not enough.** An absolute path to a declared file passes there, and fails on every node. So a command also loads a scratch copy. That doubles the time of a load.
 - **The child rounded differently from its parent.** A node starts itself again to make the C library take its plain `sin` and `exp`, and gives its children the user's environment. An existing test of `replay` caught that. The child now does as its parent did.
 
-`/etc` is refused, but for the table of media types and the bundle of certificates, which common packages read as they are imported.
+`/etc` is refused, but for the table of media types and the bundle of certificates, which common packages read as they are imported. Debian's NumPy, pandas, openpyxl and requests then load with no refusal, and read declared tables.
 
 An undeclared file beside the module simply does not exist on a node, so a handler with a default takes it. Refusing each missing file would catch that. But it would also fail a handler that tries one file for each customer, and stored modules that bill rightly today. It stays a stated limit, and `check` warns if the source has the name of such a file.
 
@@ -67,3 +67,15 @@ These are of one federate that echoes a message, called with no engine around it
 | 64 KiB each way | 1.7 | 107 |
 | 1 MB each way | 39 | 1,600 |
 | A load by a command, in ms | 130 | 239 |
+
+`python/tests/rates.py federates` runs a chain of 20 federates in a node, with its log in memory. These are three alternating runs, with a load of about 40.
+
+| Reactions a second | 0.4.0 | With children |
+|---|---|---|
+| Python, small | 449,000 to 531,000 | 179,000 to 213,000 |
+| Python, 64 KiB | 8,600 to 11,600 | 2,300 to 2,500 |
+| C++, small, as a control | 1,459,000 to 1,693,000 | 1,448,000 to 1,646,000 |
+
+So right bills cost Python about 60% of its peak rate with small messages, and 75% with large ones. A first measurement halved C++ too, because it began before the federation's start, which now comes later.
+
+A large message is copied about ten times on its way there and back, and both sides fall asleep meanwhile. Spinning for 1 ns more for each byte sent (67e577e9, reverted in 231cedd6) gave 78 to 187 µs for 64 KiB against 134 to 164, and was no faster for 1 MB. Writing messages straight into the shared box, and sending all of a tag's turns at once, are the next things to try.
