@@ -37,7 +37,7 @@ So the second trial extends the first's span, and the confirmation begins at the
 **Slow timers.** A trial used to go on until its members had made a step, which an end that is never renewed cannot do. `apply` now asks for their next events first, and makes the span long enough for a tick up to 10 s away.
 It may still watch for longer than the span lasts, since a member that is behind runs the span's tags whenever it gets to them.
 
-**Lateness.** A missed budget takes 5 s to become a trouble, and a trial used to go on while over a quarter of some work was late. Now that fails the trial at its end.
+**Lateness.** A missed budget takes 5 s to become a trouble, and a trial used to go on while over a quarter of some work was late. Now that fails the trial at its end. It is stricter on a busy host: a takeover once failed sound code as uninformed, so timeouts do not count if a leader has changed meanwhile.
 
 **The cost.** Params outside billing used to take effect at once, and now do after a second. An `apply` of code with the default trial of 2 s has three lead times in it, and a third watch if billing has new code.
 

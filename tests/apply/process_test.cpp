@@ -107,7 +107,7 @@ TEST_F(Applying, BringsCodeToANodeThatWasDownAndGoesBackFromCodeThatCrashes) {
 
   kill_node(2);
   module_ = fs::path{module_}.replace_filename("terminal_1.so");
-  const json made = apply(file, {"--trial=200ms"});
+  const json made = apply(file, {"--trial=0s"});
   EXPECT_EQ(made.at("edits").at(0).at("setting"), "code") << made;
   EXPECT_EQ(margin_now(), 1'100);
   run_node(2);

@@ -82,10 +82,15 @@ std::optional<std::string> Trial::lateness_in(const client::Survey& survey, Dura
   const Duration counted_for = age - counted_from_;
   if (counted_for < second) return std::nullopt;
   const auto missed = [](Work work) { return static_cast<double>(work.owed - work.on_time); };
+  // The readers of a shard that changes its leader time it out for a moment, whatever its code.
+  const bool had_takeover = std::ranges::any_of(survey.shards, [&](const client::ShardState& shard) {
+    return shard.leader() != nullptr &&
+           shard.leader()->status->now - shard.leader()->status->leads_since < counted_for + second;
+  });
   for (const auto& [subject, work] : recent_work(survey)) {
     const auto& [shard, kind, name] = subject;
     const auto then = counted_.find(subject);
-    if (then == counted_.end()) continue;
+    if (then == counted_.end() || (kind == Kind::uninformed && had_takeover)) continue;
     // The figures are over a sliding span, so only their rate tells how much work has come due since.
     const protocol::ShardStatus& status = *survey.shards[shard].leader()->status;
     const Duration span = std::clamp(status.now - std::max(status.leads_since, Time{}), second, recent_span);

@@ -268,6 +268,17 @@ TEST_F(VerdictTest, ATrialFailsIfMuchOfTheNewWorkIsLateAtItsEnd) {
   EXPECT_FALSE(fails(90, 70, 2s));
 }
 
+TEST_F(VerdictTest, ATrialDoesNotBlameCodeForTheTimeoutsOfATakeover) {
+  status(0, 0).standing.informed = {{"guard", 100, 100, "guard", false}};
+  const client::Survey before = survey_;
+  Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
+  trial.count_lateness_from(before, 0s);
+  status(0, 0).standing.informed[0].informed = 80;
+  EXPECT_TRUE(trial.lateness_in(survey_, 2s));
+  status(1, 1).leads_since = 99s;
+  EXPECT_FALSE(trial.lateness_in(survey_, 2s));
+}
+
 TEST_F(VerdictTest, ATrialOutwaitsAStallButNotOneThatKeepsComing) {
   const client::Survey before = survey_;
   Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
