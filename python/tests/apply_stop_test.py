@@ -328,7 +328,7 @@ class ApplyStopTest(unittest.TestCase):
     def test_hosts_may_have_the_files_from_before_and_after_applied_code(self):
         self.start_separate_nodes()
         (self.desk / "next.toml").write_text(FILE % "")
-        self.assertEqual(tagwarden("apply", self.desk / "next.toml", "--trial=100ms", *self.at).returncode, 0)
+        self.assertEqual(tagwarden("apply", self.desk / "next.toml", "--trial=0s", *self.at).returncode, 0)
         with self.cluster.connect() as client:
             leader = self.cluster.python_leader(client)
             number = int(leader.removeprefix("node"))

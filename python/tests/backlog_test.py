@@ -230,7 +230,7 @@ class BacklogTest(unittest.TestCase):
         self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
         with self.cluster.start() as client:
             self.write(earlier)
-            applied = self.cluster.command("apply", self.cluster.file, "--trial=1s")
+            applied = self.cluster.command("apply", self.cluster.file, "--trial=0s")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 450])
 
@@ -265,7 +265,7 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 700])
             self.write(earlier)
-            applied = self.cluster.command("apply", self.cluster.file, "--trial=1s")
+            applied = self.cluster.command("apply", self.cluster.file, "--trial=0s")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 700, 950])
 

@@ -67,7 +67,7 @@ class Deploying(unittest.TestCase):
 
 
 class ApplyTest(Deploying):
-    def expect(self, result, cause="", option="--trial=1s"):
+    def expect(self, result, cause="", option="--trial=0s"):
         done = self.command("apply", self.cluster.file, "--json", option)
         told = json.loads(done.stdout.splitlines()[-1])
         self.assertEqual(told["result"], result, told)
@@ -94,14 +94,14 @@ class ApplyTest(Deploying):
         for code, result, cause in (({"decide": "1 / 0"}, "went back", "ZeroDivisionError"),
                                     ({"open": "1 / 0"}, "went back", "drive")):
             self.write(speed=2, **code)
-            self.expect(result, cause)
+            self.expect(result, cause, "--trial=1s")
             self.await_health()
             self.assertEqual(self.speed(), 1)
 
     def test_code_that_starves_a_device_with_no_budget_goes_back(self):
         self.start(DEVICE)
         self.write(decide="pass")
-        self.expect("went back", "no command")
+        self.expect("went back", "no command", "--trial=1s")
         self.await_health()
 
     def test_a_device_gets_its_code_only_with_a_stop(self):
