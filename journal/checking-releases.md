@@ -46,7 +46,10 @@ Of the first 2,600 seeds, 21 failed, and all of those were the checks' own mista
 
 One more was older: the fleet's check took a message for tardy that was due between a sign-off and its epilogue.
 
-The next 2,100 seeds found two faults of the product.
+Later seeds found three faults of the product.
 
 - A held seat's federate was idle, and its schedule dropped the span of its last step. The holder then signed off at a tag in that span, and the last step ran with the later tariff. Both `verify` and the pricing caught it.
 - A leader that had missed the shipping of a module began a handover at once, though its fetch took 30 ms and the span was a second away. A guard was 41 ms late.
+- With modules that load slowly, a copy that was still loading one took the lead back, and its federates waited.
+
+A wait for a module is logged with the cause `busy`. The hold check excuses it only for a module that the leader inherited, and only until that has come.
