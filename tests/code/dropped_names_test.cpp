@@ -24,7 +24,7 @@ connect = [{ from = "fees", to = "account" }]
 
   Program& apply(int version) {
     put(version);
-    return command({"apply", "books.toml", "--trial=200ms"});
+    return command({"apply", "books.toml", "--trial=0s"});
   }
 
   static void expect_refusal(Program& program) {

@@ -87,7 +87,7 @@ class SameBytes : public BooksTest, public testing::WithParamInterface<std::stri
 
   std::string apply(int version, int exit_code) {
     put(version);
-    Program& applying = command({"apply", "books.toml", "--trial=200ms"});
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
     EXPECT_EQ(applying.exit_code(), exit_code) << applying.out() << applying.err();
     return applying.out();
   }

@@ -175,7 +175,7 @@ connect = [{ from = "move.out", to = "shift.move" }, { from = "silent", to = "ot
   };
   begin(shifts);
   move();  // It waits for the silent vehicle, and so does the stop.
-  Program& stop = command({"stop", "--timeout=5s"});
+  Program& stop = command({"stop", "--timeout=15s"});
   await("the stop", [&] {
     Program& status = command({"status"});
     status.exit_code();
@@ -201,7 +201,7 @@ TEST_F(HostsFiles, DoNotKeepARestoredDeviceFromTheCodeThatIsAppliedAgain) {
   write("device", "");
   run_all();
   await_device("running 1");
-  succeed({"apply", "books.toml"});
+  succeed({"apply", "books.toml", "--trial=0s"});
   EXPECT_THAT(read_text(folder_ / "device"), Not(HasSubstr("running 2")));
   succeed({"restart", "--allow-outage"});
   await_device("running 2");

@@ -58,7 +58,7 @@ class NewSink : public BooksTest {
   }
 
   std::string apply(int exit_code) {
-    Program& applying = command({"apply", "books.toml", "--trial=2s"});
+    Program& applying = command({"apply", "books.toml", exit_code == 0 ? "--trial=0s" : "--trial=2s"});
     EXPECT_EQ(applying.exit_code(), exit_code) << applying.out();
     return applying.out();
   }

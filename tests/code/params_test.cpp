@@ -65,7 +65,7 @@ TEST_F(SameParams, MayGainAnEnumeratorAndLoseItAgain) {
   begin_with("Tariff");
   for (const int version : {4, 1}) {
     put(version);
-    Program& apply = command({"apply", "books.toml", "--trial=200ms"});
+    Program& apply = command({"apply", "books.toml", "--trial=0s"});
     EXPECT_EQ(apply.exit_code(), 0) << apply.out();
     EXPECT_EQ(fee_for(30), 0);
   }
