@@ -307,7 +307,9 @@ TEST_P(NewCodeCrash, ASegfaultInLoadingASoundStateFailsTheTrialAndLosesNothing) 
   Program& apply = start({"apply", "counting.toml", "--cluster=data/cluster.toml"});
   run.await_text("/module.so+0x");
   EXPECT_EQ(apply.exit_code(), 2);
-  EXPECT_THAT(apply.out(), HasSubstr("adder"));
+  // It names whichever harm it sees first.
+  EXPECT_THAT(apply.out(), testing::AnyOf(HasSubstr("adder"), HasSubstr("has restarted")));
+  EXPECT_THAT(run.err(), HasSubstr("adder was stopped at "));
   await("the restart", [&] { return occurrences(run.err(), "ready on") > std::size_t(GetParam()); });
   await_sums();
   expect_clean_stop(run);
