@@ -36,6 +36,7 @@ A change used to have five functions that each decided a part of which code a ba
 
 - A backlog with new params used to be refused, and is now simply billed by its tags.
 - All new spans begin at one tag. Taking each federate's own latest span would have given a ledger the old release and its invoice the new one, between the stop and a common tag that lies after it.
+- Devices and drivers have no schedule, and the first version overlooked both. A late move met the old ledger and the new device, and was billed 144 for 120. And an old driver's last readings, stamped in the 40 ms between the stop and its node's exit, met the new ledger. A device with other code now counts as a stage that cannot keep its part, and new spans begin after an altered driver's last reading.
 - A restore is the one place where a sink does not keep its earlier params. By the rule, a rehearsal with the sink pointed at a test database would have written the backup's last bills to the real one.
 - `backup` wrote a file `.incomplete` if a backlog's module was lost, and judged that by another list than `restore` did. Both now go by the schedules, and a backup is whole or absent.
 

@@ -203,7 +203,7 @@ TEST_F(Backups, HasTheSettingsAndTheCodeThatWereApplied) {
   write("later.toml", later);
   Program& before = command({"backup", "sunday", "--rate=20kB", "--timeout=90s"});
   before.await_text("shards at");
-  Program& apply = command({"apply", "later.toml", "--timeout=90s"});
+  Program& apply = command({"apply", "later.toml", "--trial=0s", "--timeout=90s"});
   ASSERT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
   ASSERT_EQ(before.exit_code(), 0) << before.err();
   back_up();

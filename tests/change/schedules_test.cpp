@@ -61,9 +61,22 @@ struct Printer : Sink {
   }
 };
 
+struct Barrier : Sink {
+  Input<std::string> in{this, "in"};
+
+  void declare(Deliveries& deliver) {
+    deliver.on(in, [](const Delivery<std::string>&) {});
+  }
+  void fail_safe() {}
+};
+
+struct Scanner : Driver<std::string> {
+  void run(Feed<std::string>& /*feed*/) {}
+};
+
 template <int Version>
 abi::Catalog version() {
-  return catalog_of<Stage<Version>, Printer<Version>, Display>();
+  return catalog_of<Stage<Version>, Printer<Version>, Display, Barrier, Scanner>();
 }
 
 struct Release {
@@ -79,7 +92,7 @@ struct Release {
 /// The truck is silent through every stop, until a test has it report.
 class Yard {
  public:
-  explicit Yard(std::string more = {}) {
+  explicit Yard(std::string more = {}, std::string truck = "tags = 'client'") : truck_(std::move(truck)) {
     printed.clear();
     cluster = std::make_unique<sim::Cluster>(plan({.more = std::move(more)}), codes_[1]);
     cluster->start_all();
@@ -143,7 +156,7 @@ class Yard {
  private:
   Plan plan(const Release& release) {
     const std::string file = fmt::format(
-        R"(ingress.truck.tags = "client"
+        R"(ingress.truck = {{ {2} }}
            federate.ledger = {{ type = "Stage", complete = true, params.price = {0} }}
            federate.invoice = {{ type = "Stage", params.price = {0} }}
            federate.printer = {{ type = "Printer", params.price = {0} }}
@@ -158,11 +171,12 @@ class Yard {
            from = "invoice"
            to = "printer"
            {1})",
-        release.price, release.more);
+        release.price, release.more, truck_);
     return config::prepare_text(file, codes_[release.module], config::local_cluster(nodes)).plan;
   }
 
   std::map<CodeId, abi::Catalog> codes_{{1, version<1>()}, {2, version<2>()}, {3, version<3>()}};
+  std::string truck_;
   int sessions_ = 0;
 };
 
@@ -258,6 +272,38 @@ TEST(CarriedSchedules, AreRefusedIfAnAlteredReaderMayTimeBillingOut) {
   EXPECT_THAT(yard.carry({1, 7, display}).review.obstacles, IsEmpty());
   EXPECT_THAT(yard.carry({3, 5, display}).review.obstacles,
               ElementsAre(HasSubstr("--apply-to-backlog 'ledger'")));
+}
+
+TEST(CarriedSchedules, AreRefusedIfADeviceAfterBillingGetsOtherCodeToo) {
+  const std::string barrier = R"([federate.barrier]
+                                 type = "Barrier"
+                                 pin = 0
+                                 deadline = "1s"
+                                 command_period = "1h"
+                                 [[connect]]
+                                 from = "ledger"
+                                 to = "barrier")";
+  Yard yard{barrier};
+  yard.stop();
+  EXPECT_THAT(yard.carry({1, 7, barrier}).review.obstacles, IsEmpty());
+  EXPECT_THAT(yard.carry({3, 5, barrier}).review.obstacles,
+              ElementsAre(HasSubstr("--apply-to-backlog 'ledger'")));
+}
+
+TEST(CarriedSchedules, BeginAfterTheLastReadingOfADriverThatIsAltered) {
+  Yard yard{"", "driver = 'Scanner', pin = 0"};
+  yard.stop();
+  const Placement ledger = yard.cluster->find("ledger");
+  for (change::SavedShard& copy : yard.copies) {
+    if (copy.id != ledger.shard) continue;
+    change::queue_of(copy.federates.at(ledger.federate), 0)
+        .push_back({Tag{yard.stopped_at + 40ms}, to_bytes(std::string{"A"})});
+  }
+  yard.modules.is_at_hand = [](CodeId module) { return module != 1; };
+  EXPECT_THAT(yard.carry({3}).review.obstacles, ElementsAre(HasSubstr("--apply-to-backlog 'ledger'")));
+  yard.modules.is_at_hand = [](CodeId) { return true; };
+  yard.go_on({3});
+  EXPECT_THAT(printed, ElementsAre(Release{}.bill("A")));
 }
 
 TEST(CarriedSchedules, NeverSendARestoredSinkToItsEarlierDestination) {

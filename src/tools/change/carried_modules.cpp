@@ -7,7 +7,6 @@
 #include "config/load.hpp"
 #include "folder/older_modules.hpp"
 #include "module/load.hpp"
-#include "order/binding.hpp"
 
 namespace tw::change {
 namespace {
@@ -45,7 +44,7 @@ void name_sinks(const Plan& plan, Export& saved, std::span<const CodeId> latest,
     for (history::Snapshot& sink : copy.federates) {
       const FederateSpec& spec = shard.federates.at(sink.federate);
       const abi::TypeInfo& type = shard.types[spec.type];
-      if (type.kind != abi::Kind::sink || !order::has_schedule(shard, spec)) continue;
+      if (type.kind != abi::Kind::sink) continue;
       const auto module = std::ranges::find_if(latest, [&](CodeId each) {
         const abi::Catalog* catalog = code.find(each).catalog;
         return catalog != nullptr && catalog->find(type.name) != nullptr;

@@ -83,9 +83,34 @@ bool may_go_on_without_its_senders(const FederateSpec& spec, const abi::TypeInfo
          (spec.maxwait.least != forever || std::ranges::any_of(spec.inputs, may_lapse));
 }
 
+/// A driver publishes until its node exits, which is after the stop. For each that the change alters, this
+/// gives the time of the last such reading, which belongs to the earlier release.
+std::map<FederateId, Time> find_readings_after_stop(const Crossing& crossing, const Modules& modules) {
+  const auto is_altered_driver = [&](FederateId is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    const abi::TypeInfo& type = crossing.after.type(is);
+    const CodeId module = module_of(modules.after, type.name);
+    return type.kind == abi::Kind::ingress && module != unknown_code && was != none &&
+           (module != module_of(modules.confirmed, type.name) ||
+            type.name != crossing.before.type(was).name ||
+            crossing.after.federate(is).params != crossing.before.federate(was).params);
+  };
+  std::map<FederateId, Time> last;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    for (const history::InputSnapshot& input : crossing.heir(is).inputs) {
+      const audit::Source& source = crossing.after.sources(is)[input.input];
+      if (input.queue.empty() || !is_altered_driver(source.sender)) continue;
+      const Time sent = source.delay.sent_at(input.queue.back().tag).time;
+      if (sent > crossing.still.stop.time) last[source.sender] = std::max(last[source.sender], sent);
+    }
+  }
+  return last;
+}
+
 /// All new bindings begin at one tag, which is no earlier than any that an `apply` has set for billing.
-Time first_tag_of_release(const Crossing& crossing) {
+Time first_tag_of_release(const Crossing& crossing, const std::map<FederateId, Time>& last_readings) {
   Time from = crossing.still.stop.time + Duration{1};
+  for (const auto& [driver, last] : last_readings) from = std::max(from, last + Duration{1});
   for (const SavedShard& shard : crossing.still.shards)
     from = std::max(from, shard.tables.edition.last_common_tag);
   for (FederateId was = 0; was < crossing.before.size(); ++was) {
@@ -122,8 +147,7 @@ class EarlierWork {
     });
   }
 
-  void give_schedules() const {
-    const Time from = first_tag_of_release(crossing_);
+  void give_schedules(Time from) const {
     for (FederateId is = 0; is < stages_.size(); ++is) {
       if (!order::has_schedule(after_.shard(is), after_.federate(is))) continue;
       history::Snapshot& heir = crossing_.heir(is);
@@ -293,6 +317,14 @@ class EarlierWork {
     return !may_miss_work || !may_go_on_without_its_senders(after_.federate(is), after_.type(is));
   }
 
+  /// It has no schedule, so its senders cannot keep the earlier release either.
+  [[nodiscard]] bool is_device_with_other_code(FederateId is) const {
+    if (order::has_schedule(after_.shard(is), after_.federate(is))) return false;
+    const CodeId named = saved(is).schedule.last().module;  // Only in data from before format 6.
+    const CodeId had = named != unknown_code ? named : module_of(modules_.confirmed, after_.type(is).name);
+    return had != unknown_code && had != wanted(is).module;
+  }
+
   [[nodiscard]] CodeId find_lost_module(FederateId is) const {
     for (const history::Span& span : earlier(is).all()) {
       const CodeId module = span.binding.module;
@@ -315,7 +347,7 @@ class EarlierWork {
     const bool is_altered = !stage.alteration.empty();
     stage.gets_the_new =
         (is_altered && (stage.lost_module != unknown_code || !can_keep_its_schedule(was, is))) ||
-        !keeps_its_place(crossing_, was, is, is_reached_);
+        is_device_with_other_code(is) || !keeps_its_place(crossing_, was, is, is_reached_);
     // A reader that merely shares the module of several ledgers does not tie them together.
     stage.has_say = is_seen_[is] || stage.gets_the_new || earlier(is).last().params.has_value();
     return stage;
@@ -352,7 +384,9 @@ class EarlierWork {
         "{} may still send work from before the stop, and {} would do that with other params or code, "
         "since it or a stage that is linked with it cannot keep the earlier ones. {}",
         after_.federate(port).name, old_name(is),
-        way_out(is, "First let the client sign off or promise progress beyond the stop")));
+        way_out(is, after_.federate(port).ingress.client_tags
+                        ? "First let the client sign off or promise progress beyond the stop"
+                        : "Change its driver apart from that stage")));
   }
 
   const Crossing& crossing_;
@@ -375,9 +409,12 @@ void carry_schedules(const Crossing& crossing, const Modules& modules, const std
   if (!crossing.still.is_stuck.empty())
     crossing.review.needed_ports.merge(
         EarlierWork{crossing, modules, named, find_tagging_ports(crossing)}.find_ports_in_the_way());
-  const EarlierWork work{crossing, modules, named, find_late_ports(crossing)};
+  const std::map<FederateId, Time> last_readings = find_readings_after_stop(crossing, modules);
+  std::vector<FederateId> late_ports = find_late_ports(crossing);
+  std::ranges::copy(last_readings | std::views::keys, std::back_inserter(late_ports));
+  const EarlierWork work{crossing, modules, named, std::move(late_ports)};
   work.refuse_repricing();
-  work.give_schedules();
+  work.give_schedules(first_tag_of_release(crossing, last_readings));
 }
 
 }  // namespace tw::change
