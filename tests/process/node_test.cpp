@@ -292,7 +292,7 @@ TEST_F(Nodes, AStartThatCannotWorkSaysWhy) {
   ASSERT_TRUE(fs::remove(folder_ / "host1/node1/modules"));
   expect_refusal({"node", "--name=node1", "--cluster=cluster.toml", "--data=host1"},
                  "once with its federation file");
-  expect_refusal({"node", "--module=" OTHER_MODULE, "--name=node1", "--cluster=cluster.toml", "--data=host1"},
+  expect_refusal({"node", "--module", OTHER_MODULE, "--name=node1", "--cluster=cluster.toml", "--data=host1"},
                  "the type Adder is gone");
 }
 
