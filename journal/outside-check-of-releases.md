@@ -81,7 +81,7 @@ None came from the random runs. They came from asking what a rule leaves out, or
 No assertion on a bill or on stored data was lost whose subject remains, and no released archive was edited. Two deleted tests still have a subject: retiring the only node with a backlog's module, and restoring an incomplete backup of 0.4.0. Both held from outside.
 The simulator has one new excuse, for a new leader that waits for a module, and it is bounded by that load. `tests/outside --more-faults` no longer moves any code.
 
-Two changes do loosen tests, because a trial fails on a host that is too slow. `outside.code_is_applied_under_faults` no longer runs under sanitizers. About ten tests now apply with `--trial=0s`, so fewer show that sound code passes a trial on real nodes.
+Two changes do loosen tests, because a trial fails on a host that is too slow. The new test `outside.code_is_applied_under_faults` was taken out of the runs under sanitizers. About ten tests now apply with `--trial=0s`, so fewer show that sound code passes a trial on real nodes.
 
 The scripts of 28 removed known issues were also run unchanged. Fifteen passed, and two fail as the new rule says they must. Eleven could not judge, mostly because their modules declare no files.
 
