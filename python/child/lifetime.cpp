@@ -49,12 +49,15 @@ void take_signals() {
   std::ofstream{"/proc/self/oom_score_adj"} << 1000;  // Its loss costs less than its node's.
 }
 
+bool has_parent(pid_t parent, std::chrono::milliseconds watch) {
+  pollfd lifeline{.fd = module::lifeline_descriptor, .events = POLLIN};
+  // A copy that the parent has forked keeps the pipe open.
+  return ::poll(&lifeline, 1, static_cast<int>(watch.count())) <= 0 && ::getppid() == parent;
+}
+
 void end_with_parent(pid_t parent, std::filesystem::path scratch) {
   std::thread{[parent, scratch = std::move(scratch)] {
-    // A copy that the parent has forked keeps the pipe open.
-    constexpr int milliseconds_between_looks = 100;
-    pollfd lifeline{.fd = module::lifeline_descriptor, .events = POLLIN};
-    while (::poll(&lifeline, 1, milliseconds_between_looks) <= 0 && ::getppid() == parent) continue;
+    while (has_parent(parent, std::chrono::milliseconds{100})) continue;
     std::error_code ignored;
     if (!scratch.empty()) std::filesystem::remove_all(scratch, ignored);
     std::_Exit(0);

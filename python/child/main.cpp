@@ -163,7 +163,7 @@ void end_if_moved(const std::string& main) {
   module::Channel channel{box, module::Channel::child};
   const auto always = [] { return true; };
   Bytes request;
-  channel.receive(request, [&] { return ::getppid() == parent; });
+  if (!channel.receive(request, [&] { return has_parent(parent); })) std::_Exit(0);
   const auto setup = from_bytes<module::Setup>(request);
   end_with_parent(parent, setup.is_scratch ? std::filesystem::path{setup.main}.parent_path() : "");
   Server server;

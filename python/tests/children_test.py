@@ -3,10 +3,12 @@
 import os
 import resource
 import signal
+import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
-from local_cluster import cluster_of, first, tagwarden, wait_for
+from local_cluster import BUILD, PATIENCE, cluster_of, first, tagwarden, wait_for
 
 MODULE = """
 import itertools, os, time
@@ -141,6 +143,14 @@ class ChildrenTest(unittest.TestCase):
         children = self.signal_children(0)
         self.cluster.crash()
         wait_for("their ends", lambda: not any(map(is_running, children)))
+
+    def test_a_child_ends_if_its_node_did_before_it_began(self):
+        box = self.enterContext(tempfile.NamedTemporaryFile())
+        box.truncate(1 << 20)
+        # Its lifeline is the empty input.
+        command = ["sh", "-c", 'exec "$0" 3<>"$1" 4<&0', BUILD / "lib/tagwarden/tw-python", box.name]
+        child = subprocess.run(command, input=b"", timeout=PATIENCE)
+        self.assertEqual(child.returncode, 0)
 
     def test_children_outlast_a_signal_that_asks_all_to_stop(self):
         self.start()
