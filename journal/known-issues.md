@@ -246,6 +246,14 @@ A model that wrote none of them tried six cases that stood only in the journal. 
 
 **A lead, seen once.** Two of three nodes were killed, and one came back with its clock 2 min ahead, 6 s before the other. A shard then had no leader when a client gave up on it, and each of the two waited to hear from the other, or to be vouched for. It was not traced, and may be the documented wait after two nodes fail.
 
+## Releases that still mix
+
+Six leads came from reading the code after [the outside check of releases](outside-check-of-releases.md). Five gave wrong bills on real processes, at least twice each, and their controls passed. The causes were read, and no fix was tried.
+
+| Case | What came | Cause | A fix |
+|---|---|---|---|
+| An upgrade after an `apply` and a start with newer code | 8 for 12, both with a module for the sink alone and on a node that held only the sink. | `as_last_run` prefers any logged module, and the only one that a log names for a sink is the applied one. | Prefer the module that the node last started with, unless an `apply` had replaced it. |
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.
