@@ -1,0 +1,5 @@
+"""An `apply --stop` alters a ledger whose driver has been applied, but not restarted (--control: it has)."""
+from driver_behind import scenario
+from rig import main
+
+main(lambda: scenario(stops=True))
