@@ -274,6 +274,9 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 
 The leads in the sections above have none either.
 
+One lead gave no wrong bill: a variant in a `State` loses its last alternative by one `apply`, and regains it by the next. A state that held it was right afterwards. Another alternative in its place was refused, and the code that lacked it quarantined its federate.
+But the regained one is let on trial without `--trial 0s`, since the table of the state's names still has it. By the code, a trial that then goes back quarantines that federate. That was not tried.
+
 ## A second test that overloaded its own node
 
 `Surroundings.AProgramThatASinkStartsInheritsNoSocket` ran a shell every 10 ms too, and once never became healthy under the address sanitizer on a busy machine. Its sink now does so for its first 50 beats, which is more than the test reads. The assertion is unchanged.
