@@ -64,7 +64,7 @@ No wrong answer came from the random runs. Most finds came from asking what a ru
 | The old driver publishes after the tag of an `apply --stop`, and the new ledger bills that. | 100 for 10, for about 40 ms. | Fixed in eee7ede6. |
 | A device after billing takes late moves with its new code, after an `apply --stop`. | 144 for 120. | Fixed in eee7ede6. |
 | A stop command prints to a pipe that died with its client, or hangs once. | The device ran on. | Fixed in 83525ca0. |
-| A node is killed just as it starts a Python child. | Three idle children outlived their nodes in all these runs. By the code, the child asks for its parent too late. | Reported last, and not checked again. |
+| A node is killed just as it starts a Python child. | Three idle children outlived their nodes in all these runs. By the code, the child asks for its parent too late. | Fixed, with no outside check. Watching the pipe too did not end it, since the child slept with no limit and never looked. |
 | A last write is damaged beside a replaced disk, or a node crashes before `status` is read. | The loss left `status` healthy. | Fixed in ce7914a6. |
 | Twin folders are written over the originals, and so keep their inodes. | They went on without five saved messages, though the third node answered. | Fixed in ce7914a6. |
 

@@ -43,6 +43,31 @@ type = "Display"
 maxwait = "100ms"
 """
 
+SIGN = """
+import tagwarden as tw
+
+class Sign(tw.Sink):
+    charge = tw.Input(int)
+
+    @tw.on(charge)
+    def show(self, charge: tw.Delivery[int]) -> None:
+        print(charge.value + %d)
+
+    def fail_safe(self) -> None:
+        pass
+"""
+
+SIGNING = """
+[[connect]]
+from = "ledger.charge"
+to = "sign"
+[federate.sign]
+type = "Sign"
+pin = "node0"
+command_period = "1h"
+deadline = "1h"
+"""
+
 
 class ScheduleTest(deployments.DeploymentTest):
     def start_apply(self, file, *options):
@@ -162,6 +187,21 @@ class ScheduleTest(deployments.DeploymentTest):
         self.apply_live(release, "--stop")
         self.move()
         self.assertEqual(self.tail(2, "--durable=bills"), [105, 205])
+
+    def test_billing_is_not_altered_while_its_device_awaits_a_restart(self):
+        def files(price, fee, place):
+            file = self.files(price=price, more=SIGNING, place=place)
+            file.with_name("sign.py").write_text(SIGN % fee)
+            file.write_text(file.read_text().replace('"books.py"', '["books.py", "sign.py"]'))
+            return file
+
+        self.begin_with(files(5, 0, "."))
+        self.park()
+        self.apply_live(files(5, 2, "second"))
+        release = files(3, 2, "third")
+        self.assertIn("Run `tagwarden restart` first", self.apply_live(release, code=2))
+        self.move()
+        self.assertEqual(self.bills(1), [105])
 
     def test_a_late_move_gets_the_fix_that_a_stop_brought_at_the_earlier_price(self):
         self.begin(parked=False)

@@ -23,6 +23,7 @@
 #include "health/modules.hpp"
 #include "model/name_table.hpp"
 #include "module/load.hpp"
+#include "order/binding.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::cli {
@@ -195,6 +196,21 @@ std::set<std::string> nodes_with_outdated_devices(const client::Survey& survey, 
   return nodes;
 }
 
+/// A device that awaits its restart will change later, and so apart from any billing that changes now.
+std::optional<std::string> find_split_by_restart(const Plan& stored, std::vector<FederateId> altered,
+                                                 const std::set<health::DeviceBehind>& devices) {
+  for (const ShardSpec& shard : stored.shards) {
+    for (const FederateSpec& federate : shard.federates) {
+      if (!order::has_schedule(shard, federate) &&
+          std::ranges::count(devices, shard.types[federate.type].name, &health::DeviceBehind::type) > 0)
+        altered.push_back(federate.id);
+    }
+  }
+  if (!apply::find_split(stored, altered)) return std::nullopt;
+  return "this alters billing, and a driver or device that is wired to it still runs the code from before an "
+         "earlier apply. Run `tagwarden restart` first";
+}
+
 /// The new ones, and any that a node could not fetch by itself.
 std::set<CodeId> modules_to_ship(const apply::Edit& edit, const client::Survey& survey) {
   const auto fresh = std::views::values(edit.replacements());
@@ -323,6 +339,8 @@ Application apply_file(const ApplyOptions& options) {
       std::back_inserter(application.obstacles));
   const std::optional<Plan> before_spares = spares.settings_before_them(edit.with_new_code());
   std::optional<std::string> objection = apply::find_split(stored, edit.altered());
+  if (!objection)
+    objection = find_split_by_restart(stored, edit.altered(), health::devices_behind(survey, wanted.modules));
   if (!objection && before_spares) objection = spares.objection_to_waiting(edit.with_new_code());
   if (!objection && !options.drops.backlog.empty())
     objection =

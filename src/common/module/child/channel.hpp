@@ -71,10 +71,10 @@ class Channel {
     for (const auto end = std::chrono::steady_clock::now() + spin; std::chrono::steady_clock::now() < end;) {
       if (has_turn()) return true;
     }
-    constexpr timespec between_looks{.tv_nsec = 10'000'000};
+    const timespec between_looks = side_ == parent ? timespec{.tv_nsec = 10'000'000} : timespec{.tv_sec = 1};
     box_.sleeps.at(side_) = true;
     for (std::uint32_t seen = box_.turns; seen % 2 != side_; seen = box_.turns) {
-      ::syscall(SYS_futex, &box_.turns, FUTEX_WAIT, seen, side_ == parent ? &between_looks : nullptr);
+      ::syscall(SYS_futex, &box_.turns, FUTEX_WAIT, seen, &between_looks);
       if (!has_turn() && !is_there()) return false;
     }
     box_.sleeps.at(side_) = false;
