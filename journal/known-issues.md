@@ -274,6 +274,8 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 
 The leads in the sections above have none either.
 
+By the code, `apply` cannot know that a device is behind on a node which it cannot reach, and then accepts new billing beside it. It also goes by the device's type, so one that is behind elsewhere can cause a needless refusal. Neither was tried.
+
 One lead gave no wrong bill: a variant in a `State` loses its last alternative by one `apply`, and regains it by the next. A state that held it was right afterwards. Another alternative in its place was refused, and the code that lacked it quarantined its federate.
 But the regained one is let on trial without `--trial 0s`, since the table of the state's names still has it. By the code, a trial that then goes back quarantines that federate. That was not tried.
 

@@ -16,7 +16,7 @@ if(cores GREATER 12)
 endif()
 if(TAGWARDEN_SANITIZE)
   math(EXPR seeds "${cores} * 20")
-  # A seed takes over ten times as long here. The ordinary build runs the same seeds within the usual limit.
+  # A seed takes over ten times as long here. The ordinary build bounds their cost, in simulation.cramped_cost.
   set(patiently --cpu-seconds 1200)
 else()
   math(EXPR seeds "${cores} * 250")
@@ -45,4 +45,9 @@ if(NOT TAGWARDEN_SANITIZE)
            COMMAND tagwarden-sim --seeds 1..5000 --jobs ${cores} --cpu-seconds 2 --tampered-applies --expect billing trials
                    holders "P3 true time")
   set_tests_properties(simulation.contradictions simulation.tampered_applies PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+endif()
+
+if(NOT TAGWARDEN_SANITIZE)
+  add_test(NAME simulation.cramped_cost COMMAND tagwarden-sim --seeds 1000000..1000048 --jobs 2 --cpu-seconds 60)
+  set_tests_properties(simulation.cramped_cost PROPERTIES PROCESSORS 2 TIMEOUT 1800)
 endif()
