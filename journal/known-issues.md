@@ -308,3 +308,13 @@ On a host with a load of about 100, two outages in a row and a slow start under 
 
 Under the address sanitizer, the outside check once waited in vain for a healthy status. A federate with a maxwait of 20 ms stayed uninformed for two minutes, which looked like lateness that outlasts its cause.
 But its input was always 85 to 100 ms late, and came from a client that tags by the recorder's clock. The recorder set that clock by `status`, whose exit takes about 100 ms under that sanitizer, and was 105 ms behind. So the verdict was right. A local run now bounds that error by the origin in its ticket.
+
+## Fresh seeds with schedules
+
+These ran on 3304c5dd, in the ranges from 7,310,000 (10,000 seeds), 640,000 (5,000) and 2,008,400,000 (5,000). None failed on a bill or lost a message.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 7319445, 642287 | A federate outside billing ran tried code after its second trial had ended. | In both, the deciding node started with a wrong clock between the trials, so the second ended before the first. The step was within the first one's logged span. Either a later trial must end the earlier, or the check must allow this. It is listed. |
+| 2008401388 | Not every client was served within 30 s. | It is not traced, and is listed. |
+| 641139 | It passed the limit of 300 s of processor time. | Its tags advance by 38 ms in each simulated second, as in the listed cycle that is slower than its tags. It was not run to its end. |

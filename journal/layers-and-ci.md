@@ -50,3 +50,31 @@ None got a retry or a wider limit.
 - `NeedlessWork` and `DirectoryWork` compare processor times. A busy host only adds to a time, so each now takes the least of five. Their limits are unchanged.
 - Two waits in the tests of a command's age had been widened with no reason. They hid a fault, and are [back where they were](anchors.md).
 - Two new tests of tried backups needed the tried log to be ahead, which it was only by chance. A log that is not ahead is rightly set aside, and not refused.
+
+## Parts side by side
+
+At f59e0f14 a run took 41 to 45 minutes: the disk's suites, then the sanitizers' builds, the three passes, and last the known issues for up to 870 s. The aim was 30 minutes, with nothing left out.
+
+`tools/all-checks` now gives the sanitizers' builds, the linters and the simulated suites the lowest priority, from the end of the ordinary build on. The known issues that need no quiet host run beside the ordinary pass, and the disk's suites beside the address sanitizer's.
+
+**It missed the aim.** One run of 3304c5dd took 37.6 minutes. The sanitizers' builds and the linters were mostly up to date, and for its last 15 minutes the host also ran seeds, a build and other tests. No run was made on an idle host, or with an empty cache.
+
+| Part | Seconds | Beside it |
+|---|---|---|
+| The ordinary build | 100 | |
+| The ordinary pass, and its tests for a quiet host | 450 and 52 | The other known issues (128), the simulated suites (270), and both sanitizers' builds |
+| The port's known issues | 277 | The linters |
+| The address sanitizer's pass | 574 | The disk's suites (114), and its simulated suites (957) |
+| The thread sanitizer's pass | 625 | |
+| Their tests for a quiet host | 75 and 99 | |
+
+What stands in the way is that the real-time passes take turns: they are 1,875 s. The run used 36,000 s of processor time, half of what the host had. Running both sanitized passes at once might reach 28 minutes, but load is what has made tests fail by chance, so that needs several whole runs to judge.
+The lowest priority has a cost too. Beside other people's builds, the sanitizers' builds were under half done after 14 minutes.
+
+Cheaper compiling was tried again, on two or three groups, and nothing was kept.
+
+| Tried | Result |
+|---|---|
+| `-O1`, `-Og` or `-O0` with no debug information | 20.1 s became 18.1 to 19.9, and 47.9 became 39.5 to 44.6. Parsing and instantiating alone take 15.8 and 27.9. |
+| Boost.PFR begins its search for a struct's fields at 62, and not at one for each bit | Clang's trace had put 17 s on one variant's codec, so we guessed at this. GCC gained nothing: 41.1 s became 43.5. |
+| A larger heap before GCC collects | It gained 7 to 14%, for up to 26% more memory. |
