@@ -326,6 +326,14 @@ TEST(AppliedCode, WhoseApplyHasDiedKeepsOnlyItsSpanAndLosesThatToTheNextApply) {
   }
 }
 
+TEST(AppliedCode, EndsNoTrialBeforeTheOneThatItFollowsThoughAClockWentBack) {
+  Terminal terminal;
+  const apply::Edit edit = terminal.edit_bringing(later_code<1>());
+  const history::Edition first = edit.trial(edit.in_force(), {edit.triable().front()}, 5s).edition(1, 60s);
+  const history::Edition second = edit.trial(first, edit.triable(), 5s).edition(1, 10s);
+  EXPECT_EQ(second.shared.trial_until, first.shared.trial_until);
+}
+
 TEST(AppliedCode, EndsItsTrialInAShardThatHearsNoMore) {
   Terminal terminal;
   terminal.harm_in_all = "some harm";

@@ -80,6 +80,9 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     return std::move(*read);
   }
 
+  apply::Edit edit_bringing(const sim::Module& module) {
+    return {plan(), in_force(), fit(File{}.text()).plan, code_of(module)};
+  }
   apply::Edit edit_for(const File& file) { return {plan(), in_force(), fit(file.text()).plan}; }
 
   apply::Outcome apply(const apply::Edit& edit) { return apply(edit.confirmation()); }

@@ -31,10 +31,7 @@ void add_confirmed(std::vector<Stretch>& stretches, Stretch confirmed) {
 }
 
 void add_trial(std::vector<Stretch>& stretches, Stretch trial) {
-  if (const std::optional<Stretch> earlier = take_trial(stretches)) {
-    trial.from = earlier->from;
-    trial.until = std::max(trial.until, earlier->until);
-  }
+  if (const std::optional<Stretch> earlier = take_trial(stretches)) trial.from = earlier->from;
   stretches.push_back(std::move(trial));
 }
 
@@ -116,6 +113,7 @@ void Draft::try_out(FederateId id, history::Binding binding, Duration length) {
 }
 
 std::size_t Draft::end_trials() {
+  shared_.trial_until = history::at_once;
   std::size_t count = 0;
   for (auto& [id, settings] : settings_) {
     const std::optional<Stretch> trial = take_trial(settings.stretches);
@@ -129,7 +127,8 @@ std::size_t Draft::end_trials() {
 history::Edition Draft::edition(std::uint64_t author, Time from) const {
   history::Edition edition{
       based_on_ + 1, author, {}, shared_, needs_tag() && !trial_ ? from : last_common_tag_};
-  edition.shared.trial_until = trial_ ? from + *trial_ : history::at_once;
+  // A clock may have gone back since the trial that this one follows on from, whose end is in the logs.
+  edition.shared.trial_until = trial_ ? std::max(from + *trial_, shared_.trial_until) : history::at_once;
   std::set<CodeId> named;
   for (const TypeCode& each : shared_.modules) named.insert(each.code);
   std::map<ShardId, std::vector<history::NewSettings>> parts;
