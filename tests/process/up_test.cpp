@@ -77,6 +77,17 @@ TEST_F(Up, KeepsTheHopThatItWasGiven) {
   EXPECT_THAT(read_text(folder_ / "data/cluster.toml"), HasSubstr("hop = \"7ms\""));
 }
 
+TEST_F(Up, DealsItsNodesIntoRacksAndKeepsThem) {
+  ASSERT_EQ(up({"--nodes=4", "--racks=3", "--for=100ms"}).exit_code(), 0);
+  ASSERT_EQ(up({"--for=100ms"}).exit_code(), 0);
+  std::vector<std::string> racks;
+  std::istringstream lines{read_text(folder_ / "data/cluster.toml")};
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("rack = ")) racks.push_back(line.substr(8, 5));
+  }
+  EXPECT_THAT(racks, testing::ElementsAre("rack0", "rack1", "rack2", "rack0"));
+}
+
 TEST_F(Up, StopsCleanlyAtCtrlC) {
   Program& run = up({"--nodes=2"});
   await("some sums", [&] { return sums_printed() > 10; });

@@ -47,6 +47,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--seed", type=number_from(int, 0, 2**63 - 1), metavar="N", help="of zones, customers and motion [1]")
     add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
     add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
+    add("--racks", type=number_from(int, 3, 256), metavar="N", help="deal the nodes into N racks [none]")
     add("--threads", type=number_from(int, 1, 64), metavar="N",
         help="of each node, for shards with deadlines [as the work needs]")
     add("--hop", metavar="DURATION", help="the time to plan for a commit and a crossing [4ms]")
@@ -148,6 +149,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         *([f"--start-in={CONNECT_MS + CONNECT_MS_A_VEHICLE * len(layout.ahead)}ms"]
           if settings.vehicles else []),
         *([f"--hop={options.hop}"] if options.hop else []),
+        *([f"--racks={options.racks}"] if options.racks else []),
         *([f"--threads={options.threads}"] if options.threads else []),
         *(["--verify"] if options.verify else [])], on_ready)
 

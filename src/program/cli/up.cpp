@@ -16,6 +16,8 @@ void add_up(CLI::App& app) {
       .add_option("--copies", options->copies,
                   "Copies of each shard, as far as there are nodes [3, or as before]")
       ->check(CLI::Range(1, 3));
+  command.add_option("--racks", options->racks, "Deal the nodes into this many racks [none, or as before]")
+      ->check(CLI::Range(3, 256));
   command
       .add_option("--threads", options->threads,
                   "Threads of each node for shards with deadlines [as the work needs, or as before]")

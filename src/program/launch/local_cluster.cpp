@@ -155,6 +155,8 @@ Cluster LocalCluster::shaped(Cluster cluster) const {
   cluster.hop = options_.hop.value_or(cluster.hop);
   cluster.copies = options_.copies.value_or(cluster.copies);
   for (NodeSpec& node : cluster.nodes) node.threads = options_.threads.value_or(node.threads);
+  for (std::size_t node = 0; options_.racks && node < cluster.nodes.size(); ++node)
+    cluster.nodes[node].rack = fmt::format("rack{}", node % *options_.racks);
   return cluster;
 }
 

@@ -14,8 +14,9 @@ namespace tw::launch {
 struct Options {
   std::filesystem::path federation;
   std::filesystem::path data;
-  std::optional<std::uint32_t> nodes;  // These three default to what the data folder was created with.
+  std::optional<std::uint32_t> nodes;  // These five default to what the data folder was created with.
   std::optional<std::uint32_t> copies;
+  std::optional<std::uint32_t> racks;
   std::optional<std::uint32_t> threads;
   std::optional<Duration> hop;
   std::optional<Duration> run_for;
