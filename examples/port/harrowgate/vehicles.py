@@ -100,6 +100,28 @@ def find_lapses(ticks: range, duties: list[Duty], on_time: Counter[int]) -> list
     return lapses
 
 
+def as_bits(first: int, last: int, ticks: range) -> int:
+    """One bit for each of `ticks`, set from `first` through `last`."""
+    first, stop = max(first, ticks.start), min(last + 1, ticks.stop)
+    return ((1 << (stop - first)) - 1) << (first - ticks.start) if first < stop else 0
+
+
+def count_informed(ticks: range, uninformed: dict[str, list[list[int]]], vehicles: list[list[Any]]) -> int:
+    """A decision is informed if a command came for it, and each one that did was."""
+    blind: Counter[str] = Counter()
+    for seat, stretches in uninformed.items():
+        for first_ns, last_ns in stretches:
+            blind[seat] |= as_bits(first_ns // TICK_NS, last_ns // TICK_NS, ticks)
+    informed = 0
+    for commands in vehicles:
+        came = spoiled = 0
+        for seat, first, last in commands:
+            came |= (bits := as_bits(first, last, ticks))
+            spoiled |= bits & blind[seat]
+        informed += (came & ~spoiled).bit_count()
+    return informed
+
+
 def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], duties: list[Duty]) -> list[str]:
     """The nodes count by seat, so they miss a vehicle that has none, and count one on a border twice.
     This puts the processes' results into the report, and returns the failures."""
@@ -118,9 +140,10 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
     avoid = report["budgets"]["avoid"]
     avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
-    blind = avoid["owed"] - avoid["missing"] - avoid["informed"]
+    informed = count_informed(ticks, avoid.pop("uninformed_seats", {}),
+                              [each for result in results for each in result["stretches"]])
     owed = sum(duty.owed(ticks) for duty in duties)
-    avoid.update(owed=owed, on_time=got["on_time"], informed=max(0, got["received"] - blind),
+    avoid.update(owed=owed, on_time=got["on_time"], informed=informed,
                  missing=owed - got["received"], timed_by_clients=owed)
     print("vehicles: {readings:,} readings sent and {dropped_readings:,} dropped; "
           "{crossings:,} crossings, {fail_safe_stops:,} fail-safe stops".format_map(figures))

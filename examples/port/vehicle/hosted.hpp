@@ -32,7 +32,7 @@ class Hosted {
                   .on_command =
                       [this](const std::string& pool, const tw::Received& command, bool fresh) {
                         ++(fresh ? fresh_ : stale_);
-                        logbook_.add(pool, command.tag.time, now());
+                        logbook_.add(pool, command.source->name, command.tag.time, now());
                       },
                   .timed_for = terminal.data,
                   .on_arrival = [&task] { task.wake(); }}) {
@@ -79,8 +79,9 @@ class Hosted {
   }
   [[nodiscard]] const std::string& name() const { return duty_.name; }
 
-  void sum_up(Figures& figures) {
+  void sum_up(Figures& figures, std::vector<std::vector<Stretch>>& stretches) {
     settle(tw::forever);
+    stretches.push_back(logbook_.stretches());
     figures["readings"] += vehicle_.readings();
     figures["dropped_readings"] += dropped_;
     figures["fresh_commands"] += fresh_;

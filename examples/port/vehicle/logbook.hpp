@@ -22,21 +22,39 @@ struct Decisions {
 /// By the tick's number.
 using DecisionCounts = std::map<std::int64_t, Decisions>;
 
+/// Ticks in a row for which one seat's commands came, and counted.
+struct Stretch {
+  std::string seat;
+  std::int64_t first = 0;
+  std::int64_t last = 0;
+};
+
+inline void to_json(nlohmann::json& json, const Stretch& each) { json = {each.seat, each.first, each.last}; }
+
 class Logbook {
  public:
   /// Both outlive it.
   Logbook(const Duty& duty, DecisionCounts& counts) : duty_(duty), counts_(counts) {}
 
   /// For each command from a seat that counts.
-  void add(const std::string& pool, tw::Time tag, tw::Time now) {
+  void add(const std::string& pool, const std::string& source, tw::Time tag, tw::Time now) {
     const std::int64_t number = tag / tick;
     auto seat = std::ranges::find(seats_, pool, &Seat::pool);
     if (seat == seats_.end()) seat = seats_.insert(seat, Seat{pool, number});
     if (now - tag <= duty_.deadline) seat->on_time.push_back(number);
     Decisions& decisions = counts_[number];
     ++decisions.commands;
-    if (is_first_for(number) && duty_.works_at(number * tick)) ++decisions.received;
+    if (!duty_.works_at(number * tick)) return;
+    if (is_first_for(number)) ++decisions.received;
+    if (std::exchange(seat->last, number) + 1 != number) {
+      seat->stretch = stretches_.size();
+      stretches_.push_back({source.substr(0, source.rfind('.')), number});
+    }
+    stretches_[seat->stretch].last = number;
   }
+
+  /// The nodes' report says at which tags a seat was informed.
+  [[nodiscard]] const std::vector<Stretch>& stretches() const { return stretches_; }
 
   /// A decision is on time if the command of every seat that counted was, and there was such a seat.
   void settle(tw::Time now, const auto& still_counts) {
@@ -63,6 +81,8 @@ class Logbook {
     std::string pool;
     std::int64_t counts_from = 0;
     boost::container::small_vector<std::int64_t, 8> on_time;  // Not yet settled.
+    std::int64_t last = std::numeric_limits<std::int64_t>::min();
+    std::size_t stretch = 0;
   };
 
   bool is_first_for(std::int64_t number) {
@@ -75,6 +95,7 @@ class Logbook {
   const Duty& duty_;
   DecisionCounts& counts_;
   boost::container::small_vector<Seat, 2> seats_;
+  std::vector<Stretch> stretches_;
   std::int64_t newest_ = -1;
   std::bitset<256> received_;  // That tick, and those before it.
 };

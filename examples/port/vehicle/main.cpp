@@ -48,12 +48,13 @@ class Squad {
     has_stopped_ = true;
   }
 
-  void sum_up(Figures& figures, DecisionCounts& all) {
+  void sum_up(Figures& figures, DecisionCounts& all, std::vector<std::vector<Stretch>>& stretches) {
     clerk_.join();
     const std::scoped_lock lock(driving_);
     for (const Member& member : members_) {
-      if (member.vehicle) member.vehicle->sum_up(figures_);
+      if (member.vehicle) member.vehicle->sum_up(figures_, stretches_);
     }
+    stretches.insert(stretches.end(), stretches_.begin(), stretches_.end());
     for (const auto& [name, count] : figures_) figures[name] += count;
     figures["never_connected"] += members_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
@@ -82,7 +83,7 @@ class Squad {
       if (!member.vehicle || !member.vehicle->bill(member.vehicle->now())) continue;
       std::unique_lock pause(driving_);
       const std::unique_ptr<Hosted> retired = std::move(member.vehicle);
-      retired->sum_up(figures_);
+      retired->sum_up(figures_, stretches_);
       pause.unlock();
       tell_driver({{"left", retired->name()}});
     }
@@ -91,6 +92,7 @@ class Squad {
   tw::ClientThread thread_;
   DecisionCounts decisions_;
   Figures figures_;
+  std::vector<std::vector<Stretch>> stretches_;  // For each vehicle.
   std::size_t connected_ = 0;
   bool has_stopped_ = false;
   // A change of the vehicles or their duties takes both.
@@ -118,9 +120,10 @@ void serve(const Terminal& terminal, std::list<Squad>& squads) {
 nlohmann::json sum_up(std::list<Squad>& squads) {
   Figures figures;
   DecisionCounts decisions;
+  std::vector<std::vector<Stretch>> stretches;
   for (Squad& squad : squads) squad.stop();
-  for (Squad& squad : squads) squad.sum_up(figures, decisions);
-  nlohmann::json all{{"figures", figures}, {"decisions", nlohmann::json::array()}};
+  for (Squad& squad : squads) squad.sum_up(figures, decisions, stretches);
+  nlohmann::json all{{"figures", figures}, {"stretches", stretches}, {"decisions", nlohmann::json::array()}};
   for (const auto& [number, got] : decisions)
     all["decisions"].push_back({number, got.on_time, got.received, got.commands});
   return all;

@@ -69,6 +69,19 @@ class BudgetFigures::Figures {
     end_ = end;
   }
 
+  /// Only a seat's holder knows which seats made up a decision of its own, so it needs their tags.
+  void list_uninformed(const std::string& seat, const OwedWork& work, const Spans& blind_spans) {
+    SpanWalker blind{blind_spans};
+    bool goes_on = false;
+    for (const Time tick : *work.ticks) {
+      const bool went_on = std::exchange(goes_on, blind.contains(tick));
+      if (!goes_on) continue;
+      auto& stretches = uninformed_seats_[seat];
+      if (!went_on) stretches.emplace_back().first = tick.count();
+      stretches.back().second = tick.count();
+    }
+  }
+
   void add(std::size_t member, const auto& within_at, const auto& end_of_tenure, const OwedWork& work,
            const Spans& blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
@@ -132,6 +145,7 @@ class BudgetFigures::Figures {
       json["recovered_on_time"] = recovered_on_time_;
       json["recovered_informed"] = recovered_informed_;
     }
+    if (!uninformed_seats_.empty()) json["uninformed_seats"] = uninformed_seats_;
     return json;
   }
 
@@ -141,6 +155,7 @@ class BudgetFigures::Figures {
   Time end_{};
   LagCounts lags_;
   std::vector<Time> missing_since_;  // For each member.
+  std::map<std::string, std::vector<std::pair<Time::rep, Time::rep>>> uninformed_seats_;
   std::uint64_t owed_ = 0;
   std::uint64_t released_ = 0;
   std::uint64_t timed_by_clients_ = 0;
@@ -180,6 +195,9 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
       const auto end_of_tenure = [&](Time tag) { return tally.end_of_tenure(id, tag); };
       figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], bystanders.spans(id),
                            unaffected.spans(id));
+      const auto [shard, place] = plan_.placements[id];
+      if (const FederateSpec& spec = plan_.shards[shard].federates[place]; spec.seat)
+        figures_[budget].list_uninformed(spec.name, lags.of(id), *blind[id]);
     }
   }
 }

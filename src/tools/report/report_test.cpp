@@ -79,6 +79,15 @@ TEST_F(Report, AGapAtASeatEndsWithItsTenure) {
   EXPECT_EQ(avoid()["longest_gap_ms"], 25);
 }
 
+TEST_F(Report, ListsTheTagsAtWhichASeatWasUninformed) {
+  for (const Time tag : {0ms, 10ms, 20ms, 30ms}) release(tag, 1ms);
+  EXPECT_EQ(avoid()["informed"], 3);
+  EXPECT_FALSE(avoid().contains("uninformed_seats"));
+  FederateSpec& seat = plan.shards[1].federates[drive];
+  seat.seat = SeatSpec{"pool", "seat"};
+  EXPECT_EQ(avoid()["uninformed_seats"].dump(), R"({")" + seat.name + R"(":[[10000000,10000000]]})");
+}
+
 TEST_F(Report, OwesAClientNothingForAStepThatWroteNothing) {
   plan.budgets[0].federates = {1};
   plan.shards[1].federates[fusion].budget = 0;
