@@ -1,5 +1,8 @@
 tagwarden_module(witness module/witness.cpp)
 tagwarden_module(fleet_witness module/fleet_witness.cpp)
+tagwarden_module(roam_witness module/roam_witness.cpp)
+add_executable(outside_roamer module/roamer.cpp)
+target_link_libraries(outside_roamer PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
 
 add_test(NAME outside.promises_hold_under_faults
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50

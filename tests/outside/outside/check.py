@@ -6,6 +6,7 @@ from .check_edits import check_tariffs, stops_of_changes
 from .check_federates import check_connection, check_editions, check_steps, check_ticks
 from .check_fleet import check_fleet
 from .check_outages import check_outage, check_stops
+from .check_roamers import check_roamers
 from .check_sinks import check_sink
 from .check_stalls import check_stalls
 from .check_status import check_decisions, check_health, check_quarantines
@@ -40,6 +41,9 @@ def check(record: Record, skew: int) -> Verdict:
         verdict.fail("progress", "the last stop did not complete")
     if record.is_of_fleet:
         check_fleet(record, skew, verdict)
+        return verdict
+    if record.is_of_roamers:
+        check_roamers(record, skew, verdict)
         return verdict
     # Everything through the horizon is owed. What came after it must still be right.
     horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)

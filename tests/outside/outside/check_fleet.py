@@ -14,10 +14,10 @@ SIGNS = ["on", "left", "parked", "forced", "expired", "unheard"]
 SIGN_ON_AHEAD = 250 * MS  # Of the clock: what a seat's last holder may have promised, and the shard.
 
 
-def read_office(record: Record, verdict: Verdict) -> list[Json]:
-    """Its entries in order, each with its `tag`. A move's `sign` is None."""
+def read_pages(record: Record, subscriber: str, verdict: Verdict) -> list[Json]:
+    """In order, each with its `tag`."""
     pages: list[Json] = []
-    for path in record.runs("office", "durable"):
+    for path in record.runs(subscriber, "durable"):
         for line in map(json.loads, whole_lines(path)):
             page = {**line["value"], "tag": tag_of(line["tag"])}
             if page["n"] <= len(pages):
@@ -29,8 +29,13 @@ def read_office(record: Record, verdict: Verdict) -> list[Json]:
             if pages and page["tag"] <= pages[-1]["tag"]:
                 verdict.fail("order", f"{path.name} has {page['tag']} after {pages[-1]['tag']}")
             pages.append(page)
+    return pages
+
+
+def read_office(record: Record, verdict: Verdict) -> list[Json]:
+    """Its entries in order, each with its `tag`. A move's `sign` is None."""
     return [{**entry, "tag": page["tag"], "sign": None if entry.get("move") else SIGNS[entry["sign"]]}
-            for page in pages for entry in page["entries"]]
+            for page in read_pages(record, "office", verdict) for entry in page["entries"]]
 
 
 def check_signs(entries: list[Json], verdict: Verdict) -> None:

@@ -20,12 +20,14 @@ from .long_faults import LongFaults
 from .nodes import Nodes, first_pin
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
+from .roam import RoamFaults, RoamRecorder, write_federation
 from .runaway import record_runaway
 from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
 FEDERATION = HERE / "federation.toml"
 FLEET = HERE / "fleet.toml"
+ROAM = HERE / "roam.toml"
 RUNAWAY = HERE / "runaway.toml"
 SECONDS_A_ROUND, WITH_MORE_FAULTS = 45, 100  # Roughly. It only spreads the network's faults.
 
@@ -44,8 +46,11 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     if more_faults and load.fleet:
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
-        raise Stuck("--edits and --long-faults go with neither --more-faults nor --fleet")
-    if first_pin(count) and not load.fleet:
+        raise Stuck("--edits, --long-faults and --roamers go with neither --more-faults nor --fleet")
+    if load.roamers:
+        federation = work / ROAM.name
+        write_federation(ROAM, federation, load)
+    elif first_pin(count) and not load.fleet:
         federation = work / FEDERATION.name
         federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
                                      FEDERATION.read_text()))
@@ -65,7 +70,8 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     try:
         for name in nodes.names:
             nodes.start(name)
-        recorder = recorder_of(nodes.target, folder, load)
+        recorder = (RoamRecorder(nodes.target, federation, folder, load) if load.roamers
+                    else recorder_of(nodes.target, folder, load))
         with ThreadPoolExecutor(1) as pool:
             dealing = pool.submit(deal)
             recorder.run(more_faults=lambda: not dealing.done())
@@ -97,7 +103,7 @@ def judge(folder: Path, skew_ms: int) -> int:
 
 def load_of(options: argparse.Namespace) -> Load:
     return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience,
-                options.more_clients, options.fleet)
+                options.more_clients, options.fleet, options.roamers, options.period_ms)
 
 
 def local(options: argparse.Namespace) -> int:
@@ -106,7 +112,8 @@ def local(options: argparse.Namespace) -> int:
     if options.runaway:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
-        dealer = LongFaults if options.long_faults else Edits if options.edits else Faults
+        dealer = (RoamFaults if options.roamers else LongFaults if options.long_faults
+                  else Edits if options.edits else Faults)
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
                            options.more_faults, dealer, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
@@ -158,6 +165,8 @@ def parser() -> argparse.ArgumentParser:
                       help="add settings, code and stopped changes by `apply`, with faults in their middle")
     step.add_argument("--long-faults", action="store_true",
                       help="add those edits, nodes that are lost until their copies move, and long calms")
+    step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
+    step.add_argument("--period-ms", type=int, default=10, help="of their ticks; a deadline is four periods")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
@@ -166,7 +175,7 @@ def parser() -> argparse.ArgumentParser:
     step = steps.add_parser("record", parents=[load], help="load a new, running federation, then stop it")
     step.add_argument("folder", type=Path, help="where to write the record")
     step.add_argument("--cluster", type=Path, required=True, help="the cluster file, for its addresses")
-    step.set_defaults(step=record)
+    step.set_defaults(step=record, roamers=0, period_ms=0)
     step = steps.add_parser("check", parents=[clocks], help="check a record, with the sinks' files put in it")
     step.add_argument("folder", type=Path)
     step.set_defaults(step=lambda options: judge(options.folder, options.skew_ms))

@@ -66,6 +66,9 @@ class Client:
     def arguments(self) -> list[str]:
         raise NotImplementedError
 
+    def command(self) -> list[str]:
+        return self.setting.target.command(*self.arguments())
+
     def started(self, stdin: IO[bytes]) -> None:
         stdin.close()
 
@@ -89,11 +92,11 @@ class Client:
             self.change_at = time.monotonic() + self.dice.choice([0, 0, 0.1, 0.5, 1, 5])
 
     def start(self) -> None:
-        command = self.setting.target.command(*self.arguments())
+        command = self.command()
         output = self.setting.folder / f"{self.name}.{len(self.outputs):05}.{self.kind}"
         self.outputs.append(output)
         note(self.setting.folder, "start", output=output.name, command=command[1:])
-        with output.open("wb") as out, output.with_suffix(f".{self.kind}-log").open("wb") as log:
+        with output.open("ab") as out, output.with_suffix(f".{self.kind}-log").open("wb") as log:
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, stderr=log, bufsize=0)
         assert self.process.stdin
         self.started(self.process.stdin)

@@ -87,6 +87,9 @@ class Edits(Faults):
             self.await_health()
         finally:
             note(self.nodes.record, "change", began_ns=began_ns, ended_ns=self.now())
+        self.note_shards()
+
+    def note_shards(self) -> None:
         wiring = read_wiring(self.nodes.federation)
         note(self.nodes.record, "placed",
              shards=find_shards(self.nodes.target, [*wiring.streams, *wiring.sinks], self.patience_s))

@@ -1,6 +1,7 @@
 """A record: the folder in which clients wrote down what they sent and got, and how to read it back.
 
-federation.toml      what ran; or fleet.toml
+federation.toml      what ran; or fleet.toml, or roam.toml
+VEHICLE.RUN.roamed   what each run of a roamer sent, heard and did
 VEHICLE.RUN.spooled  what each run of `publish --spool` printed
 PORT.sent            the lines given to `publish`, each written before it was first sent
 PORT.RUN.receipts    what each run of `publish` printed
@@ -124,11 +125,14 @@ class Record:
     folder: Path
     wiring: Wiring
     is_of_fleet: bool = False
+    is_of_roamers: bool = False
 
     @classmethod
     def open(cls, folder: Path) -> "Record":
         if (folder / "fleet.toml").exists():
             return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_fleet=True)
+        if (folder / "roam.toml").exists():
+            return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_roamers=True)
         return cls(folder, read_wiring(folder / "federation.toml"))
 
     @cached_property

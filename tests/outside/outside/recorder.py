@@ -35,6 +35,8 @@ class Load:
     patience_s: float
     more_clients: bool = False
     fleet: bool = False
+    roamers: int = 0
+    period_ms: int = 10  # Of their readings and commands.
 
 
 def wait_for(what: str, patience_s: float, done: Callable[[], bool]) -> None:
