@@ -105,6 +105,15 @@ class Yard {
     copies = read_copies(*cluster, codes_[1]);
   }
 
+  void read_after_stop(const std::string& move) {
+    const Placement ledger = cluster->find("ledger");
+    for (change::SavedShard& copy : copies) {
+      if (copy.id != ledger.shard) continue;
+      change::queue_of(copy.federates.at(ledger.federate), 0)
+          .push_back({Tag{stopped_at + 40ms}, to_bytes(move)});
+    }
+  }
+
   change::Carried carry(const Release& next, const change::Drops& drops = {}) {
     modules.after = modules_of(codes_[1], next.module).after;
     storage::SimShelf shelf;
@@ -293,17 +302,28 @@ TEST(CarriedSchedules, AreRefusedIfADeviceAfterBillingGetsOtherCodeToo) {
 TEST(CarriedSchedules, BeginAfterTheLastReadingOfADriverThatIsAltered) {
   Yard yard{"", "driver = 'Scanner', pin = 0"};
   yard.stop();
-  const Placement ledger = yard.cluster->find("ledger");
-  for (change::SavedShard& copy : yard.copies) {
-    if (copy.id != ledger.shard) continue;
-    change::queue_of(copy.federates.at(ledger.federate), 0)
-        .push_back({Tag{yard.stopped_at + 40ms}, to_bytes(std::string{"A"})});
-  }
+  yard.modules.on_devices[yard.cluster->plan().cluster.nodes[0].name] = {{"Scanner", sim::first_module}};
+  yard.read_after_stop("A");
   yard.modules.is_at_hand = [](CodeId module) { return module != 1; };
   EXPECT_THAT(yard.carry({3}).review.obstacles, ElementsAre(HasSubstr("--apply-to-backlog 'ledger'")));
   yard.modules.is_at_hand = [](CodeId) { return true; };
   yard.go_on({3});
   EXPECT_THAT(printed, ElementsAre(Release{}.bill("A")));
+}
+
+TEST(CarriedSchedules, GoByWhatADriverRanAndTakeAnUnknownOneForAltered) {
+  // The driver's confirmed module is the wanted one in each case.
+  const auto bill = [](std::optional<CodeId> ran) {
+    Yard yard{"", "driver = 'Scanner', pin = 0"};
+    yard.stop();
+    yard.read_after_stop("A");
+    if (ran) yard.modules.on_devices[yard.cluster->plan().cluster.nodes[0].name] = {{"Scanner", *ran}};
+    yard.go_on({1, 7});
+    return printed;
+  };
+  EXPECT_THAT(bill(1), ElementsAre(Release{1, 7}.bill("A")));
+  EXPECT_THAT(bill(3), ElementsAre(Release{}.bill("A")));
+  EXPECT_THAT(bill({}), ElementsAre(Release{}.bill("A")));
 }
 
 TEST(CarriedSchedules, NeverSendARestoredSinkToItsEarlierDestination) {

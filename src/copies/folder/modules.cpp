@@ -49,7 +49,7 @@ Modules modules_of(const abi::Catalog& catalog) {
     if (modules.list.digest_of(source.id) == nullptr) modules.add({source.id, files_of(source)});
   }
   std::ranges::sort(modules.list.first, {}, &TypeCode::type);
-  modules.list.devices = modules.list.first;
+  modules.list.opened = modules.list.devices = modules.list.first;
   return modules;
 }
 

@@ -22,9 +22,10 @@ struct StoredModule {
 /// The file `modules` of a folder. It belongs to one generation. An empty one is to be taken from a peer.
 struct ModuleList {
   std::vector<TypeCode> first;      // For every type. A federate has this until its log gives it another.
-  std::vector<TypeCode> devices;    // For every type. The node's drivers and devices run this.
+  std::vector<TypeCode> devices;    // For every type. The node's next start gives its devices this.
   std::vector<CodeDigest> digests;  // Of those, and of any other module that the folder was given.
   std::vector<TypeFacts> names;     // From a migration: those in use that the plan and its logs may lack.
+  std::vector<TypeCode> opened;     // `devices` as it was at the last start, which is what they really run.
   friend bool operator==(const ModuleList&, const ModuleList&) = default;
 
   /// Null if it has none.

@@ -196,19 +196,31 @@ std::set<std::string> nodes_with_outdated_devices(const client::Survey& survey, 
   return nodes;
 }
 
-/// A device that awaits its restart will change later, and so apart from any billing that changes now.
+/// A device that awaits its restart will change later, and so apart from any billing that changes now. One
+/// whose node does not answer may be such a device.
 std::optional<std::string> find_split_by_restart(const Plan& stored, std::vector<FederateId> altered,
-                                                 const std::set<health::DeviceBehind>& devices) {
+                                                 const client::Survey& survey, const apply::Code& wanted) {
+  std::vector<FederateId> unknown;
   for (const ShardSpec& shard : stored.shards) {
     for (const FederateSpec& federate : shard.federates) {
-      if (!order::has_schedule(shard, federate) &&
-          std::ranges::count(devices, shard.types[federate.type].name, &health::DeviceBehind::type) > 0)
-        altered.push_back(federate.id);
+      const std::string& type = shard.types[federate.type].name;
+      const CodeId module = module_of(wanted.modules, type);
+      if (order::has_schedule(shard, federate) || module == unknown_code) continue;
+      const auto& status = survey.shards.at(shard.id).copies.front().status;
+      const CodeId runs = status ? module_of(status->code.devices, type) : unknown_code;
+      if (runs != module) (runs == unknown_code ? unknown : altered).push_back(federate.id);
     }
   }
+  if (apply::find_split(stored, altered)) {
+    return "this alters billing, and a driver or device that is wired to it still runs the code from before "
+           "an "
+           "earlier apply. Run `tagwarden restart` first";
+  }
+  std::ranges::copy(unknown, std::back_inserter(altered));
   if (!apply::find_split(stored, altered)) return std::nullopt;
-  return "this alters billing, and a driver or device that is wired to it still runs the code from before an "
-         "earlier apply. Run `tagwarden restart` first";
+  return "this alters billing, and a driver or device that is wired to it is on a node that does not answer, "
+         "so "
+         "its code is not known. Bring that node back first; `tagwarden status` names it";
 }
 
 /// The new ones, and any that a node could not fetch by itself.
@@ -339,8 +351,7 @@ Application apply_file(const ApplyOptions& options) {
       std::back_inserter(application.obstacles));
   const std::optional<Plan> before_spares = spares.settings_before_them(edit.with_new_code());
   std::optional<std::string> objection = apply::find_split(stored, edit.altered());
-  if (!objection)
-    objection = find_split_by_restart(stored, edit.altered(), health::devices_behind(survey, wanted.modules));
+  if (!objection) objection = find_split_by_restart(stored, edit.altered(), survey, wanted);
   if (!objection && before_spares) objection = spares.objection_to_waiting(edit.with_new_code());
   if (!objection && !options.drops.backlog.empty())
     objection =

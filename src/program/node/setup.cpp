@@ -103,6 +103,8 @@ void load_code(const Options& options, Setup& setup, containment::Legacy& legacy
   const std::filesystem::path& folder = setup.folder.path();
   migrate(setup.folder, options, [](const std::string& text) { spdlog::warn("{}", text); });
   setup.modules = folder::load_module_list(folder).value();
+  if (std::exchange(setup.modules.opened, setup.modules.devices) != setup.modules.devices)
+    folder::store_module_list(folder, setup.modules);
   if (options.stands_in_for.empty()) setup.host_modules = review_host_modules(options);
   NodeCode& code = setup.codes.emplace(folder, setup.modules, load_stand_in(options, setup.shards, legacy));
   setup.devices =

@@ -78,7 +78,10 @@ std::vector<CodeId> latest_modules(std::span<const Export> exports) {
 
 void export_modules(const folder::FolderView& folder, Export& saved) {
   const std::optional<folder::ModuleList> list = folder::load_module_list(folder.path());
-  if (list) saved.first_modules = list->first;
+  if (list) {
+    saved.first_modules = list->first;
+    saved.device_modules = list->opened;
+  }
   const std::vector<CodeId> latest = latest_modules({&saved, 1});
   std::set<CodeId> named{latest.begin(), latest.end()};
   for (const SavedShard& copy : saved.shards) {

@@ -30,6 +30,7 @@ struct Modules {
   std::vector<TypeCode> confirmed;  // Before the change. The caller need give only the first ones.
   std::vector<TypeCode> after;
   std::function<bool(CodeId)> is_at_hand = [](CodeId) { return true; };
+  std::map<std::string, std::vector<TypeCode>> on_devices{};  // By node, where known: what they last ran.
 };
 
 struct Carried {

@@ -83,7 +83,15 @@ bool may_go_on_without_its_senders(const FederateSpec& spec, const abi::TypeInfo
          (spec.maxwait.least != forever || std::ranges::any_of(spec.inputs, may_lapse));
 }
 
-/// A driver publishes until its node exits, which is after the stop. For each that the change alters, this
+/// It may be behind the confirmed one. Unknown if its node has exported nothing.
+CodeId module_of_driver(const Crossing& crossing, const Modules& modules, FederateId was) {
+  const NodeId node = crossing.before.shard(was).copies.front().node;
+  const auto ran = modules.on_devices.find(crossing.before.plan().cluster.nodes[node].name);
+  return ran == modules.on_devices.end() ? unknown_code
+                                         : module_of(ran->second, crossing.before.type(was).name);
+}
+
+/// A driver publishes until its node exits, which is after the stop. For each that the change may alter, this
 /// gives the time of the last such reading, which belongs to the earlier release.
 std::map<FederateId, Time> find_readings_after_stop(const Crossing& crossing, const Modules& modules) {
   const auto is_altered_driver = [&](FederateId is) {
@@ -91,7 +99,7 @@ std::map<FederateId, Time> find_readings_after_stop(const Crossing& crossing, co
     const abi::TypeInfo& type = crossing.after.type(is);
     const CodeId module = module_of(modules.after, type.name);
     return type.kind == abi::Kind::ingress && module != unknown_code && was != none &&
-           (module != module_of(modules.confirmed, type.name) ||
+           (module != module_of_driver(crossing, modules, was) ||
             type.name != crossing.before.type(was).name ||
             crossing.after.federate(is).params != crossing.before.federate(was).params);
   };

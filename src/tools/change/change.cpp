@@ -134,11 +134,12 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
   std::vector<folder::StoredModule> earlier =
       take_modules(exports, before, options.federation, options.progress);
   const auto has_list = [](const Export& each) { return !each.first_modules.empty(); };
-  const Modules modules{std::ranges::max_element(exports, {}, has_list)->first_modules, code.list.first,
-                        [&](CodeId module) {
-                          return code.list.digest_of(module) != nullptr ||
-                                 std::ranges::count(earlier, module, &folder::StoredModule::id) > 0;
-                        }};
+  Modules modules{std::ranges::max_element(exports, {}, has_list)->first_modules, code.list.first,
+                  [&](CodeId module) {
+                    return code.list.digest_of(module) != nullptr ||
+                           std::ranges::count(earlier, module, &folder::StoredModule::id) > 0;
+                  }};
+  for (const Export& each : exports) modules.on_devices[each.folder.node] = each.device_modules;
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =

@@ -53,7 +53,8 @@ struct Export {
   std::vector<EarlierRecords> left_behind;
   NodeList nodes{};
   std::vector<KeptModule> code{};
-  std::vector<TypeCode> first_modules{};  // None if the folder is from before format 6.
+  std::vector<TypeCode> first_modules{};   // None if the folder is from before format 6.
+  std::vector<TypeCode> device_modules{};  // What its drivers and devices last ran. A backup has none.
 };
 
 namespace old {
