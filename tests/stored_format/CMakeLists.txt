@@ -19,6 +19,7 @@ tagwarden_tests(stored_format depot_fixture tw_backup tw_storage_sim)
 target_compile_definitions(stored_format_test PRIVATE OUTPUT="${CMAKE_CURRENT_BINARY_DIR}")
 
 if(TARGET python_package)
+  tagwarden_rig_cases(books BooksTest)
   tagwarden_rig_cases(harbour HarbourTest)
   tagwarden_rig_cases(toll TollTest)
 endif()

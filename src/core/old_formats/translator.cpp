@@ -1,5 +1,7 @@
 #include "old_formats/translator.hpp"
 
+#include "order/binding.hpp"
+
 namespace tw::old_formats {
 namespace {
 
@@ -24,6 +26,14 @@ std::vector<history::Rebind> rebinds_between(const history::Schedule& had, const
   return had.all() == wanted.all() ? std::vector<history::Rebind>{} : wanted.as_rebinds(federate);
 }
 
+/// Whether a node that was started with `own` ran the `applied` module in its place. The upper half of a name
+/// stands for the program. New data did not bring back a replaced program, but did count for the applied one.
+bool is_replaced(CodeId own, CodeId applied, const std::vector<CodeId>& replaced) {
+  const auto has_its_program = [own](CodeId other) { return own >> 32U != 0 && own >> 32U == other >> 32U; };
+  return std::ranges::count(replaced, own) > 0 ||
+         (std::ranges::any_of(replaced, has_its_program) && !has_its_program(applied));
+}
+
 }  // namespace
 
 class Translator::Pass {
@@ -41,6 +51,7 @@ class Translator::Pass {
 
   void operator()(const history::Resume& /*note*/) {
     copy();
+    of_.has_begun_ = true;
     of_.has_ended_ = !raw().is_old();
   }
   // Thinning may have dropped the Resume.
@@ -137,6 +148,7 @@ class Translator::Pass {
   }
 
   void take_applied(const old::ShardSettings& settings) {
+    of_.has_begun_ = true;
     of_.applied_ = settings.shared ? settings.shared->code : old::AppliedCode{};
   }
 
@@ -182,7 +194,29 @@ ByteView Translator::rewrite(ByteView records) {
   return records;
 }
 
-std::vector<history::Rebind> Translator::finish() const {
+void Translator::give_sinks_applied_modules(const CodeStore& codes,
+                                            std::vector<history::Rebind>& rebinds) const {
+  for (std::uint32_t position = 0; position < spec_.federates.size(); ++position) {
+    const FederateSpec& sink = spec_.federates[position];
+    const abi::TypeInfo& type = spec_.types[sink.type];
+    if (type.kind != abi::Kind::sink || !order::has_schedule(spec_, sink)) continue;
+    const CodeId applied = module_of(applied_.types, type.name);
+    if (applied == unknown_code || !is_replaced(codes.first(type.name), applied, applied_.replaced)) continue;
+    history::Schedule schedule;
+    if (const auto found = federates_.find(position); found != federates_.end())
+      schedule = found->second.told;
+    for (const history::Rebind& earlier : rebinds) {
+      if (earlier.federate == position) schedule.apply(earlier);
+    }
+    for (history::Rebind& span : schedule.as_rebinds(position)) {
+      if (span.binding.module != unknown_code) continue;
+      span.binding.module = applied;
+      rebinds.push_back(std::move(span));
+    }
+  }
+}
+
+std::vector<history::Rebind> Translator::finish(const CodeStore* codes) const {
   std::vector<history::Rebind> rebinds;
   for (const auto& [position, followed] : federates_) {
     const FederateSpec& federate = spec_.federates[position];
@@ -196,6 +230,7 @@ std::vector<history::Rebind> Translator::finish() const {
     std::ranges::move(rebinds_between(followed.told, choice.schedule(), position),
                       std::back_inserter(rebinds));
   }
+  if (codes != nullptr && !has_ended_) give_sinks_applied_modules(*codes, rebinds);
   return rebinds;
 }
 

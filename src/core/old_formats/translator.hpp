@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/code_store.hpp"
 #include "history/batch.hpp"
 #include "model/shard_spec.hpp"
 #include "old_formats/choice.hpp"
@@ -20,9 +21,12 @@ class Translator {
   /// Takes the records of the next batch. The result lasts until the next call. Throws DecodeError.
   ByteView translate(ByteView records) { return has_ended_ ? records : rewrite(records); }
 
-  /// For whoever goes on from the last old entry: these end a trial that is under way. None, once a later
-  /// leader has logged them.
-  [[nodiscard]] std::vector<history::Rebind> finish() const;
+  /// For whoever goes on from the last old entry: these end a trial that is under way, and give a sink the
+  /// applied module if that has replaced its first. None, once a later leader has logged them.
+  [[nodiscard]] std::vector<history::Rebind> finish(const CodeStore* codes) const;
+
+  /// It has read entries of an earlier format, and no others.
+  [[nodiscard]] bool is_amid_old_entries() const { return has_begun_ && !has_ended_; }
 
  private:
   class Pass;
@@ -33,8 +37,10 @@ class Translator {
   };
 
   ByteView rewrite(ByteView records);
+  void give_sinks_applied_modules(const CodeStore& codes, std::vector<history::Rebind>& rebinds) const;
 
   const ShardSpec& spec_;
+  bool has_begun_ = false;  // It has met a record that only earlier formats have.
   bool has_ended_ = false;  // It has met a record that only format 6 has.
   std::map<std::uint32_t, Followed> federates_;
   std::map<std::uint32_t, history::Quarantine> quarantined_;

@@ -28,6 +28,13 @@ ShardSpec ledger_and_printer() {
   return spec;
 }
 
+struct StartedWith final : CodeStore {
+  [[nodiscard]] CodeId first(std::string_view /*type*/) const override { return module; }
+  Found find(CodeId /*module*/) override { return {}; }
+
+  CodeId module = 1;
+};
+
 /// Writes entries as format 5 did, and follows their translation as a replay does.
 class OldLog : public testing::Test {
  protected:
@@ -77,12 +84,13 @@ class OldLog : public testing::Test {
   /// What a leader that takes over gives the ledger's tags at 1 s, 2 s and 3 s.
   std::vector<std::string> outlook() {
     read();
-    for (const history::Rebind& note : translator.finish()) schedules.at(note.federate).apply(note);
+    for (const history::Rebind& note : translator.finish(&codes)) schedules.at(note.federate).apply(note);
     const history::Schedule& schedule = schedules[ledger];
     return {text(schedule.at(1s)), text(schedule.at(2s)), text(schedule.at(3s))};
   }
 
   const ShardSpec spec = ledger_and_printer();
+  StartedWith codes;
   Translator translator{spec};
   history::Writer batch;
   std::array<history::Schedule, 2> schedules;
@@ -185,7 +193,25 @@ TEST_F(OldLog, EndsATrialThatWasUnderWay) {
   EXPECT_THAT(outlook(), ElementsAre("5 by 1", "5 by 1", "5 by 1"));
   batch.note(history::Resume{});
   read();
-  EXPECT_THAT(translator.finish(), IsEmpty());
+  EXPECT_THAT(translator.finish(&codes), IsEmpty());
+}
+
+TEST_F(OldLog, GivesASinkTheAppliedModuleOnlyInPlaceOfOneThatItReplaced) {
+  constexpr CodeId first = 0x1'0000'0001;
+  constexpr CodeId applied = 0x2'0000'0001;
+  apply({.types = {{"Printer", applied}}, .replaced = {first, applied}});
+  const auto module_after_start_with = [&](CodeId own) {
+    codes.module = own;
+    schedules = {};
+    outlook();
+    return schedules[printer].last().module;
+  };
+  EXPECT_EQ(module_after_start_with(first), applied);
+  EXPECT_EQ(module_after_start_with(first + 1), applied) << "the replaced program, with new data";
+  EXPECT_EQ(module_after_start_with(applied + 1), unknown_code) << "the applied program, with new data";
+  EXPECT_EQ(module_after_start_with(0x3'0000'0001), unknown_code) << "a later program";
+  batch.note(history::Resume{});
+  EXPECT_EQ(module_after_start_with(first), unknown_code) << "a later leader has bound it";
 }
 
 TEST_F(OldLog, IsLeftAloneFromItsFirstScheduleOn) {

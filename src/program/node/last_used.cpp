@@ -1,6 +1,5 @@
 #include "node/last_used.hpp"
 
-#include "change/carried_modules.hpp"
 #include "change/node_folder.hpp"
 #include "folder/files.hpp"
 #include "module/load.hpp"
@@ -27,8 +26,14 @@ abi::Catalog types_of(const folder::FolderView& folder, std::span<const CodeId> 
 }  // namespace
 
 abi::Catalog logged_types(const folder::FolderView& folder) {
-  const change::Export saved = change::read_folder(folder, {}, nullptr, true);
-  return types_of(folder, change::latest_modules({&saved, 1}));
+  std::vector<CodeId> codes;
+  for (const change::SavedShard& shard : change::read_folder(folder, {}, nullptr, true).shards) {
+    for (const history::Snapshot& federate : shard.federates) {
+      const CodeId code = federate.schedule.last().module;
+      if (code != unknown_code && std::ranges::count(codes, code) == 0) codes.push_back(code);
+    }
+  }
+  return types_of(folder, codes);
 }
 
 // Each start renewed the times of its modules. So did an `apply`, whose code the log names if it was

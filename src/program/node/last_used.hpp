@@ -7,8 +7,7 @@
 
 namespace tw::node {
 
-/// The types of the latest modules that an older folder's logs give its federates, and then of the applied
-/// ones.
+/// The types of the latest modules that an older folder's logs give its federates.
 abi::Catalog logged_types(const folder::FolderView& folder);
 
 /// The types of the modules that its node was started with in this generation, the latest first.

@@ -1,6 +1,6 @@
 #include "node/migration.hpp"
 
-#include <set>
+#include <map>
 
 #include "folder/files.hpp"
 #include "folder/kept_names.hpp"
@@ -66,18 +66,27 @@ void add_lacking_types(abi::Catalog& catalog, const abi::Catalog& more) {
   }
 }
 
-/// Gives each type the module that it had, where the folder shows that. `unseen` are the host's modules that
-/// it has no copy of.
-abi::Catalog as_last_run(abi::Catalog catalog, const std::set<CodeId>& unseen, const abi::Catalog& logged,
+/// For each of the host's modules that the folder lacks, the names under which an earlier version stored it.
+using Copies = std::map<CodeId, std::vector<CodeId>>;
+
+/// Gives each type the module that its node was started with, where the folder shows that. The log says
+/// whether an `apply` has replaced a sink's, and it knows that module only by its copy's name.
+abi::Catalog as_last_run(abi::Catalog catalog, const Copies& copies, const abi::Catalog& logged,
                          const abi::Catalog& started_with) {
   for (std::shared_ptr<const abi::Type>& type : catalog.types) {
     const auto is_its_version = [&](const auto& other) {
       return other->info().name == type->info().name && order::same_interface(other->info(), type->info());
     };
+    const auto its = copies.find(module::source_of(*type)->id);
+    const auto stands_for_it = [&](const auto& other) {
+      if (its == copies.end() || !is_its_version(other)) return false;
+      return its->second.empty() || (type->info().kind == abi::Kind::sink &&
+                                     std::ranges::count(its->second, module::source_of(*other)->id) > 0);
+    };
     if (const auto found = std::ranges::find_if(logged.types, is_its_version); found != logged.types.end()) {
       type = *found;
-    } else if (const auto last = std::ranges::find_if(started_with.types, is_its_version);
-               last != started_with.types.end() && unseen.contains(module::source_of(*type)->id)) {
+    } else if (const auto last = std::ranges::find_if(started_with.types, stands_for_it);
+               last != started_with.types.end()) {
       type = *last;
     }
   }
@@ -104,7 +113,7 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   };
 
   std::vector<folder::PresentModule> present;
-  std::set<CodeId> unseen;
+  Copies copies;
   abi::Catalog catalog;
   for (const module::Declared& declared : declared_on_host(options)) {
     try {
@@ -112,8 +121,11 @@ void migrate(const folder::DataFolder& folder, const Options& options,
       const std::vector<CodeId> stored_as = find_stored(folder.path(), declared);
       for (const auto& type : present.back().catalog.types) {
         const CodeId code = module::source_of(*type)->id;
-        if (module::is_python(declared.main) ? stored_as.empty() : !folder::has_module(folder.path(), code))
-          unseen.insert(code);
+        if (module::is_python(declared.main) && std::ranges::count(stored_as, code) == 0) {
+          copies[code] = stored_as;
+        } else if (!folder::has_module(folder.path(), code)) {
+          copies[code] = {};
+        }
       }
       if (!release || has_followed(*release, stored_as)) add_lacking_types(catalog, present.back().catalog);
     } catch (const Error& error) {
@@ -134,8 +146,8 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   require_fit(catalog, shards, "its host's code");
 
   folder::Modules modules =
-      folder::modules_of(as_last_run(catalog, unseen, logged_types(folder),
-                                     unseen.empty() ? abi::Catalog{} : types_last_started_with(folder)));
+      folder::modules_of(as_last_run(catalog, copies, logged_types(folder),
+                                     copies.empty() ? abi::Catalog{} : types_last_started_with(folder)));
   modules.list.names = unplanned_names(folder, catalog);
   for (const CodeId code : folder::stored_codes(folder.path())) {
     if (const auto kept = folder::read_module(folder.path(), code)) modules.list.add(kept->digest());

@@ -92,6 +92,15 @@ std::optional<CodeId> Rebuilder::lacking_code() const {
   return std::nullopt;
 }
 
+bool Rebuilder::has_missed_sinks_modules() const {
+  if (!replayer_ || !replayer_->is_amid_old_entries() || replayer_->last_term() <= term_at_start_ ||
+      spec_.pinned)
+    return false;
+  return std::ranges::any_of(spec_.federates, [this](const FederateSpec& federate) {
+    return spec_.types[federate.type].kind == abi::Kind::sink && order::has_schedule(spec_, federate);
+  });
+}
+
 bool Rebuilder::is_loading() {
   if (!replayer_ || codes_ == nullptr) return false;
   std::erase_if(loading_, [this](CodeId module) { return !codes_->find(module).is_loading; });

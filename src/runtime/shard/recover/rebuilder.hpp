@@ -46,6 +46,9 @@ class Rebuilder {
   bool is_overtaken();
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  /// No log before format 6 names a sink's module. A node that was away for that log's last term may have
+  /// missed a start with newer code, so it leaves it to another to bind the sinks.
+  [[nodiscard]] bool has_missed_sinks_modules() const;
   /// It cannot get further until a module has loaded.
   [[nodiscard]] bool awaits_load() const { return replayer_ && awaits_load_; }
   /// Some module of the round that it replays from is still loading.
@@ -86,6 +89,7 @@ class Rebuilder {
   storage::Log& log_;
   Clock& clock_;
   Observer& observer_;
+  const Term term_at_start_ = log_.term_at(log_.last());
   RoundFinder rounds_;
   std::unique_ptr<Replayer> replayer_;
   Index begun_at_ = 0;  // The end of the log at that time.

@@ -118,7 +118,7 @@ void Replayer::feed(const storage::Entry& entry) {
 }
 
 std::vector<history::Rebind> Replayer::finish() {
-  std::vector<history::Rebind> rebinds = translator_.finish();
+  std::vector<history::Rebind> rebinds = translator_.finish(state_.codes);
   for (const history::Rebind& note : rebinds) replay_(note);
   return rebinds;
 }

@@ -37,6 +37,7 @@ class Replayer {
   /// For whoever goes on from the last entry. It completes the schedules if that is of an earlier format, and
   /// returns the notes for that.
   std::vector<history::Rebind> finish();
+  [[nodiscard]] bool is_amid_old_entries() const { return translator_.is_amid_old_entries(); }
 
   /// The federates that the last entry released while they were broken here. Only a fresh replay restores
   /// them.

@@ -44,7 +44,7 @@ void Takeover::set_drained(bool drained) {
 void Takeover::review_reluctance() {
   const bool is_loading = !consensus_.leading() && rebuilder_.is_loading();
   consensus_.set_reluctant(drained_ || lacking_ || is_loading || upkeep_.mender().is_stuck() ||
-                           memory_wait_.is_reluctant());
+                           memory_wait_.is_reluctant() || rebuilder_.has_missed_sinks_modules());
 }
 
 bool Takeover::stand_by() {
@@ -70,6 +70,7 @@ Takeover::Attempt Takeover::attempt() {
   }
   if (rebuilder_.next() > copy_.log.last()) memory_wait_.review_takeover();
   review_reluctance();
+  if (rebuilder_.has_missed_sinks_modules()) return {};
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return {};
   return {make_leader(std::move(*rebuilt)), true};
