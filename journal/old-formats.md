@@ -27,8 +27,24 @@ The translator takes a batch and returns a batch. A visitor that passed records 
 - **A tardy handler took up params with no record.** Only the next snapshot shows it, so the translator puts a `Switch` before a snapshot that differs from what it has said so far.
 - **Old steps need not obey their spans**, as in the second phase of a tag. The translator rebinds that one time to what really ran. So `verify` checks the rule only for steps of format 6, and the archives' bills are the check of the translation.
 - **An old edition states params for every federate in it, and modules only by type.** Read naively, an edit of a maxwait that a shard had not heard of would have given its whole backlog to the latest module. It is therefore compared with what that shard has.
-- **The translator gave each sink the module that `apply` had last brought.** But a later start may have given the ledger and its sink a newer one, and they would then have billed by half of each release. One shard's log cannot tell, so the migration chooses, and prefers a module that a federate runs.
+- **The translator gave each sink the module that `apply` had last brought.** But a later start may have given the ledger and its sink a newer one, and they would then have billed by half of each release. One shard's log cannot tell, so the migration [has a say](#which-module-a-sink-ran).
 - **Applied code is not pressed on a federate that never moved to it.** The first draft did so at the end of the log. But such a federate is quarantined, or the new code had refused its state, and the upgrade would have quarantined it. It keeps its code until the next `apply`.
+
+## Which module a sink ran
+
+No old log names it. Version 0.4.0 ran the applied module if the shard's settings listed the node's own as replaced, and otherwise the node's own. The first translator knew only the log, and its successor only the folder, so each was wrong in some case. In `books.tar.xz` every release bills 12:
+
+| Under 0.4.0 | The folder alone | Now |
+|---|---|---|
+| An `apply`, and then a start with newer code | 8, since it preferred the applied module | The node's own is not listed as replaced, so it stays. |
+| The planned leader missed an `apply`, or the last leader has lost its files | 6, since it passed over a module that it lacked | The translator binds the sink to the applied module. A leader that lacks it hands over, as for any module. |
+| The planned leader missed a start with newer code | 4 | A copy that had to be sent a later old term does not take over until another has bound the sinks. |
+
+So the migration now says only what the node was started with, and the translator applies the old rule to that. The third row was found while fixing the second. The absent node could lead first because the elected copy hands the shard back before it has loaded its modules. Its folder cannot tell a missed start from hosts that have the next release already.
+
+**What it costs.** If the only copy with the last old term dies between sending it and taking over, the shard waits for that node, or for a restart of another.
+
+**What is left, by reading.** A `change` or `restore` straight from old folders or backups, with no start in between, has no node to ask. It still gives a sink's backlog the applied module, unless a federate's module has that sink.
 
 ## Changes and backups
 

@@ -109,8 +109,8 @@ class Writer(Books):
         run_in_the_past()
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda case: Writer().write(self.folder / case), CASES))
-        subprocess.run(["tar", "-cf", "books.tar.xz", "--use-compress-program=xz -9e", "-C", self.folder, "."],
-                       check=True)
+        subprocess.run(["tar", "-cf", "books.tar.xz", "--use-compress-program=xz -9e", "-C", self.folder,
+                        "."], check=True)
 
 
 if __name__ == "__main__":

@@ -78,19 +78,11 @@ class Books(Cluster):
         time.sleep(0.5)
         return printed()[-1]
 
-    def await_sound_copies(self):
-        until("sound copies", lambda: self.tw("status", "--copies", ok=None).returncode == 0)
-
     def apply_until_decided(self):
         """Returns up to a second before the common tag, and leaves `apply` running."""
         before = self.status()["settings_version"]
         spawn(["apply", self.file, "--trial=0s", "--json", "--cluster", "cluster.toml"], "apply.log")
         until("the decision", lambda: any(self.status()["settings_version"] > before for _ in range(20)))
-
-    def upgrade(self):
-        self.stop()
-        self.program = None
-        self.start()
 
 
 def write_books(ledger, sink):
