@@ -493,6 +493,15 @@ class DeploymentTest(Rig):
         self.send_an_early_move()
         self.assertEqual(self.bills(3), [105, 106, 207])
 
+    def test_the_stop_of_an_apply_comes_no_earlier_than_the_last_common_tag(self):
+        self.begin()
+        live = self.start(TAGWARDEN, "apply", self.files(price=6, place="live"), "--json", "--cluster", self.cluster)
+        eventually("the decision", lambda: json.loads(self.call("status", "--json").stdout)["settings_version"])
+        stopped = json.loads(self.apply("--stop", "--json", price=7, guards=3))
+        live.wait(90)
+        common = json.loads(live.log.read_text().splitlines()[-1])["from"]
+        self.assertGreaterEqual(stopped["change"]["stop"]["time_ns"], common["time_ns"])
+
     def test_carried_common_tags_outlast_an_edit_of_a_budget(self):
         budget = '[budget.billing]\nfederates = "ledger"\nwithin = "%s"\n'
         self.begin(parked=False, more=budget % "10min")

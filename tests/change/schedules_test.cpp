@@ -233,6 +233,61 @@ TEST(CarriedSchedules, KeepACommonTagThatIsAfterTheStop) {
   EXPECT_THAT(printed, ElementsAre(Release{}.bill("A"), Release{3, 7}.bill("B")));
 }
 
+TEST(CarriedSchedules, RefuseWhatCannotWaitForACommonTagThatIsAfterTheStop) {
+  const auto obstacles = [](Duration ahead, change::From from, bool alters_driver) {
+    Yard yard{"", "driver = 'Scanner', pin = 0"};
+    yard.from = from;
+    yard.stop();
+    std::ranges::find(yard.modules.confirmed, "Scanner", &TypeCode::type)->code = alters_driver ? 1 : 3;
+    if (from == change::From::stop)
+      yard.modules.on_devices[yard.cluster->plan().cluster.nodes[0].name] = yard.modules.confirmed;
+    yard.modules.is_at_hand = [=](CodeId module) { return alters_driver || module != 1; };
+    for (change::SavedShard& copy : yard.copies)
+      copy.tables.edition.last_common_tag = yard.stopped_at + ahead;
+    return yard.carry({3}).review.obstacles;
+  };
+  for (const change::From from : {change::From::stop, change::From::backup}) {
+    EXPECT_THAT(obstacles(500ms, from, true), ElementsAre(HasSubstr("truck cannot wait for that tag")));
+    EXPECT_THAT(obstacles(500ms, from, false), ElementsAre(HasSubstr("ledger cannot wait for that tag")));
+    EXPECT_THAT(obstacles(0ms, from, true), IsEmpty());
+    EXPECT_THAT(obstacles(0ms, from, false), IsEmpty());
+  }
+}
+
+TEST(CarriedSchedules, CountAClientAsLateUntilItIsPastTheLastReadingOfAnAlteredDriver) {
+  const std::string scale = R"([ingress.scale]
+                               driver = "Scanner"
+                               pin = 0
+                               [federate.weights]
+                               type = "Stage"
+                               [[connect]]
+                               from = "scale"
+                               to = "weights")";
+  const auto obstacles = [&](Duration promised, bool has_sent) {
+    Yard yard{scale};
+    yard.stop();
+    const auto edit = [&](std::string_view name, const auto& action) {
+      const Placement place = yard.cluster->find(name);
+      for (change::SavedShard& copy : yard.copies) {
+        if (copy.id == place.shard) action(copy.federates.at(place.federate));
+      }
+    };
+    const auto queue = [&](std::string_view name, Duration after) {
+      edit(name, [&](history::Snapshot& saved) {
+        change::queue_of(saved, 0).push_back({Tag{yard.stopped_at + after}, to_bytes(std::string{"A"})});
+      });
+    };
+    queue("weights", 40ms);
+    if (has_sent) queue("ledger", 20ms);
+    edit("truck", [&](history::Snapshot& saved) { saved.floor = {yard.stopped_at + promised}; });
+    yard.modules.is_at_hand = [](CodeId module) { return module != 1; };
+    return yard.carry({3, 5, scale}).review.obstacles;
+  };
+  EXPECT_THAT(obstacles(30ms, false), ElementsAre(HasSubstr("truck may still send")));
+  EXPECT_THAT(obstacles(50ms, true), ElementsAre(HasSubstr("truck may still send")));
+  EXPECT_THAT(obstacles(50ms, false), IsEmpty());
+}
+
 TEST(CarriedSchedules, KeepAMendUntilAnotherReleaseComes) {
   Yard yard;
   yard.change_to({2});

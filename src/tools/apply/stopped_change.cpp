@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "change/change.hpp"
+#include "change/live_settings.hpp"
 #include "module/load.hpp"
 #include "os/rest.hpp"
 
@@ -49,6 +50,8 @@ change::Review StoppedChange::foresee() {
   if (review.refused()) return review;
   std::erase_if(exports, [](const change::Export& each) { return each.folder.node.empty(); });
   order_.before = exports.front().identity;
+  for (const change::Export& each : exports)
+    last_common_tag_ = std::max(last_common_tag_, change::latest_edition(each.shards).last_common_tag);
   review = change::combine(std::move(exports), after_, {},
                            {.drops = order_.drops, .dry_run = true, .is_applied = true})
                .review;
@@ -100,6 +103,11 @@ Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
     stop.limit_for_laggards = std::chrono::seconds{2};
     stop.limit_for_needed = std::chrono::seconds{10};  // Without them the stop would be in vain.
     stop.needed_ports = needed_ports_;
+    // The change may be refused while an earlier release has yet to begin.
+    const auto is_before_it = [this](const client::ShardState& shard) {
+      return shard.leader() != nullptr && shard.leader()->status->now < last_common_tag_;
+    };
+    if (std::ranges::any_of(survey_.shards, is_before_it)) stop.at = Tag{last_common_tag_};
     const client::StopResult stopped = client::stop_federation(addresses, stop);
     if (stopped.ending == protocol::Ending::called_off)
       objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};

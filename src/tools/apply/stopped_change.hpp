@@ -34,6 +34,7 @@ class StoppedChange {
   const config::Prepared& after_;
   change::Order order_;
   std::set<FederateId> needed_ports_;  // As foreseen.
+  Time last_common_tag_ = history::at_once;
 };
 
 }  // namespace tw::apply

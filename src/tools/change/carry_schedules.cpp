@@ -22,13 +22,29 @@ std::vector<FederateId> find_tagging_ports(const Crossing& crossing) {
   return ports;
 }
 
-/// The ports whose clients may yet send tags from before the stop.
-std::vector<FederateId> find_late_ports(const Crossing& crossing) {
-  std::vector<FederateId> ports = find_tagging_ports(crossing);
-  std::erase_if(ports, [&](FederateId is) {
-    return crossing.heir(is).floor > crossing.still.left_through(crossing.lineage.predecessor(is));
-  });
-  return ports;
+/// The ports that may yet bring work for the earlier release, which has the tags before `from`.
+std::vector<FederateId> find_late_ports(const Crossing& crossing, Time from) {
+  const bool is_forecast = crossing.still.stop == no_stop_yet;
+  std::set<FederateId> ports;
+  for (const FederateId is : find_tagging_ports(crossing)) {
+    const Tag floor = crossing.heir(is).floor;
+    const Tag left = crossing.still.left_through(crossing.lineage.predecessor(is));
+    if (floor <= left || (!is_forecast && from > left.time + Duration{1} && floor.time < from))
+      ports.insert(is);
+  }
+  for (FederateId is = 0; is < crossing.after.size() && !is_forecast; ++is) {
+    for (const history::InputSnapshot& input : crossing.heir(is).inputs) {
+      const audit::Source& source = crossing.after.sources(is)[input.input];
+      const auto is_between = [&](const history::QueuedMessage& message) {
+        const Time sent = source.delay.sent_at(message.tag).time;
+        return crossing.still.stop.time < sent && sent < from;
+      };
+      if (crossing.after.type(source.sender).kind == abi::Kind::ingress &&
+          std::ranges::any_of(input.queue, is_between))
+        ports.insert(source.sender);
+    }
+  }
+  return {ports.begin(), ports.end()};
 }
 
 bool keeps_its_widths(const FederateSpec& old_spec, const FederateSpec& spec) {
@@ -91,23 +107,26 @@ CodeId module_of_driver(const Crossing& crossing, const Modules& modules, Federa
                                          : module_of(ran->second, crossing.before.type(was).name);
 }
 
+/// `had` gives the module of a driver as it was.
+bool is_altered_driver(const Crossing& crossing, const Modules& modules, FederateId is,
+                       const std::function<CodeId(FederateId)>& had) {
+  const FederateId was = crossing.lineage.predecessor(is);
+  const abi::TypeInfo& type = crossing.after.type(is);
+  const CodeId module = module_of(modules.after, type.name);
+  return type.kind == abi::Kind::ingress && module != unknown_code && was != none &&
+         (module != had(was) || type.name != crossing.before.type(was).name ||
+          crossing.after.federate(is).params != crossing.before.federate(was).params);
+}
+
 /// A driver publishes until its node exits, which is after the stop. For each that the change may alter, this
 /// gives the time of the last such reading, which belongs to the earlier release.
 std::map<FederateId, Time> find_readings_after_stop(const Crossing& crossing, const Modules& modules) {
-  const auto is_altered_driver = [&](FederateId is) {
-    const FederateId was = crossing.lineage.predecessor(is);
-    const abi::TypeInfo& type = crossing.after.type(is);
-    const CodeId module = module_of(modules.after, type.name);
-    return type.kind == abi::Kind::ingress && module != unknown_code && was != none &&
-           (module != module_of_driver(crossing, modules, was) ||
-            type.name != crossing.before.type(was).name ||
-            crossing.after.federate(is).params != crossing.before.federate(was).params);
-  };
+  const auto ran = [&](FederateId was) { return module_of_driver(crossing, modules, was); };
   std::map<FederateId, Time> last;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     for (const history::InputSnapshot& input : crossing.heir(is).inputs) {
       const audit::Source& source = crossing.after.sources(is)[input.input];
-      if (input.queue.empty() || !is_altered_driver(source.sender)) continue;
+      if (input.queue.empty() || !is_altered_driver(crossing, modules, source.sender, ran)) continue;
       const Time sent = source.delay.sent_at(input.queue.back().tag).time;
       if (sent > crossing.still.stop.time) last[source.sender] = std::max(last[source.sender], sent);
     }
@@ -115,10 +134,9 @@ std::map<FederateId, Time> find_readings_after_stop(const Crossing& crossing, co
   return last;
 }
 
-/// All new bindings begin at one tag, which is no earlier than any that an `apply` has set for billing.
-Time first_tag_of_release(const Crossing& crossing, const std::map<FederateId, Time>& last_readings) {
-  Time from = crossing.still.stop.time + Duration{1};
-  for (const auto& [driver, last] : last_readings) from = std::max(from, last + Duration{1});
+/// The first tag of the latest release of billing.
+Time last_common_tag(const Crossing& crossing) {
+  Time from = history::at_once;
   for (const SavedShard& shard : crossing.still.shards)
     from = std::max(from, shard.tables.edition.last_common_tag);
   for (FederateId was = 0; was < crossing.before.size(); ++was) {
@@ -192,6 +210,30 @@ class EarlierWork {
         pending.insert(pending.end(), after_.receivers(is).begin(), after_.receivers(is).end());
         if (is_repriced_unasked(is)) refuse_late_work(port, is);
       }
+    }
+  }
+
+  /// What has no earlier binding would work with the others' until `from`. No promise of a client rules that
+  /// out, since timers and stamped ports go on whenever the nodes start.
+  void refuse_head_start(Time from) const {
+    // A backup does not say what its drivers ran, and must open with the files of its time.
+    const auto had = [this](FederateId was) {
+      return crossing_.review.restores ? module_of(modules_.confirmed, before_.type(was).name)
+                                       : module_of_driver(crossing_, modules_, was);
+    };
+    for (FederateId is = 0; is < stages_.size(); ++is) {
+      const bool begins_at_once = crossing_.lineage.predecessor(is) == none ||
+                                  is_altered_driver(crossing_, modules_, is, had) ||
+                                  (stages_[is].gets_the_new && !is_named(is));
+      if (!begins_at_once) continue;
+      crossing_.review.obstacles.push_back(fmt::format(
+          "the last release begins at {}, which is after the {}. {} cannot wait for that tag, so it would "
+          "work "
+          "with the release before. {}",
+          to_text(from), crossing_.review.restores ? "backup's tag" : "stop", after_.federate(is).name,
+          crossing_.review.restores ? "Restore it with the files of that time"
+                                    : "Start the nodes without this change, and stop them after that tag"));
+      return;
     }
   }
 
@@ -418,11 +460,15 @@ void carry_schedules(const Crossing& crossing, const Modules& modules, const std
     crossing.review.needed_ports.merge(
         EarlierWork{crossing, modules, named, find_tagging_ports(crossing)}.find_ports_in_the_way());
   const std::map<FederateId, Time> last_readings = find_readings_after_stop(crossing, modules);
-  std::vector<FederateId> late_ports = find_late_ports(crossing);
+  Time earliest = crossing.still.stop.time + Duration{1};
+  for (const auto& [driver, last] : last_readings) earliest = std::max(earliest, last + Duration{1});
+  const Time from = std::max(earliest, last_common_tag(crossing));  // All new bindings begin at one tag.
+  std::vector<FederateId> late_ports = find_late_ports(crossing, from);
   std::ranges::copy(last_readings | std::views::keys, std::back_inserter(late_ports));
   const EarlierWork work{crossing, modules, named, std::move(late_ports)};
+  if (from > earliest && crossing.still.stop != no_stop_yet) work.refuse_head_start(from);
   work.refuse_repricing();
-  work.give_schedules(first_tag_of_release(crossing, last_readings));
+  work.give_schedules(from);
 }
 
 }  // namespace tw::change
