@@ -348,6 +348,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The black box kept steps that were never committed](bug-black-box-kept-uncommitted-steps.md)
 - [The bridge was ready too soon, and kept its first password](bug-bridge-judges-its-broker-once.md)
 - [A change or a restore forgot a tariff's common tag](bug-change-forgets-common-tags.md)
+- [A change just before a common tag mixed two releases](bug-change-before-common-tag.md)
 - [A change forgot when a seat's tenure or a former spare began](bug-change-forgets-when-a-member-began.md)
 - [Every clock leapt to a tenure that began far ahead](bug-clocks-leap-to-a-tenure.md)
 - [Code ran with params that came with other code](bug-code-and-params-cover-other-tags.md)

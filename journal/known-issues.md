@@ -254,8 +254,8 @@ Six leads came from reading the code after [the outside check of releases](outsi
 |---|---|---|---|
 | An upgrade after an `apply` and a start with newer code | 8 for 12, both with a module for the sink alone and on a node that held only the sink. | `as_last_run` prefers any logged module, and the only one that a log names for a sink is the applied one. | Prefer the module that the node last started with, unless an `apply` had replaced it. This is [built](old-formats.md#which-module-a-sink-ran). |
 | An upgrade of a node that lacks a sink's applied module | 6 for 12, if the node was down since before the `apply`, or its `code/NAME` was deleted. A node or a new disk that had caught up under 0.4.0 had the module, and billed rightly. | Each node picks a sink's first module from its own folder, and passes over one that it lacks. `bind_to_first` then logs the leader's pick. | Bind such a sink to the module that its shard's committed settings name, and let it wait for that. This is built too. |
-| A change before a common tag | 36 for 12, for about 0.5 s of tags. | `give_schedules` begins a stage that cannot keep its schedule at once, and the others at the common tag. Stages are linked only by work from before the stop. | Count a port that can still send tags before the release's first as late, so that the change is refused. |
-| A new driver before a common tag | 1 for 10, for under 0.2 s. It needs a stop of under a second, and did not show in a slower run. | The driver begins at the start, but `first_tag_of_release` puts the ledger at the common tag. | Have a stop for a change come no earlier than the last common tag. |
+| A change before a common tag | 36 for 12, for about 0.5 s of tags. | `give_schedules` begins a stage that cannot keep its schedule at once, and the others at the common tag. Stages are linked only by work from before the stop. | [Built](bug-change-before-common-tag.md): such a change is refused. |
+| A new driver before a common tag | 1 for 10, for under 0.2 s. It needs a stop of under a second, and did not show in a slower run. | The driver begins at the start, but `first_tag_of_release` puts the ledger at the common tag. | Built likewise, and `apply --stop` waits for the tag. |
 | A ledger is applied while its driver is behind | 100 for 10, for as long as it ran. | `find_split` gets only what differs from the confirmed modules, and the driver does not. | Count a device that is behind as altered, so that `apply` refuses. This is built. |
 | The same with `--stop` | 100 for 10, for five to nine readings. | `find_readings_after_stop` also compares with the confirmed module. | Export the modules that each node's devices run, and compare with those. |
 

@@ -495,8 +495,15 @@ class DeploymentTest(Rig):
 
     def test_the_stop_of_an_apply_comes_no_earlier_than_the_last_common_tag(self):
         self.begin()
-        live = self.start(TAGWARDEN, "apply", self.files(price=6, place="live"), "--json", "--cluster", self.cluster)
-        eventually("the decision", lambda: json.loads(self.call("status", "--json").stdout)["settings_version"])
+
+        def version():
+            return json.loads(self.call("status", "--json").stdout)["settings_version"]
+
+        # Each puts its common tag a second after the last, which is longer than it takes to decide.
+        for count in range(1, 9):
+            file = self.files(price=count + 10, place=f"live-{count}")
+            live = self.start(TAGWARDEN, "apply", file, "--json", "--timeout=1min", "--cluster", self.cluster)
+            eventually("the decision", lambda: version() == count)
         stopped = json.loads(self.apply("--stop", "--json", price=7, guards=3))
         live.wait(90)
         common = json.loads(live.log.read_text().splitlines()[-1])["from"]
