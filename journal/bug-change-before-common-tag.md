@@ -17,4 +17,4 @@ That also showed a third case, which needs no `apply`. An altered driver's last 
 
 A change refuses killed folders anyway, and a restore takes the same check. A backup does not say what its drivers ran, so there a driver counts as altered only if it differs from the confirmed module. Otherwise such a backup could not be restored at all.
 
-**Tests.** `CarriedSchedules.RefuseWhatCannotWaitForACommonTagThatIsAfterTheStop` and `CountAClientAsLateUntil...` set the tags themselves. `deployments.the_stop_of_an_apply_comes_no_earlier...` runs on real nodes. It always passes with the fix, but shows its absence only if the host is quick enough. With the fix, the first find's script had its change refused, and the second's billed 1,564 readings at 10.
+**Tests.** `CarriedSchedules.RefuseWhatCannotWaitForACommonTagThatIsAfterTheStop` and `CountAClientAsLateUntil...` set the tags themselves. `deployments.the_stop_of_an_apply_comes_no_earlier...` runs on real nodes. With one `apply` it passed without the fix, so it now chains eight, which puts the tag about 4 s ahead. With the fix, the first find's script had its change refused, and the second's billed 1,564 readings at 10.
