@@ -256,8 +256,8 @@ Six leads came from reading the code after [the outside check of releases](outsi
 | An upgrade of a node that lacks a sink's applied module | 6 for 12, if the node was down since before the `apply`, or its `code/NAME` was deleted. A node or a new disk that had caught up under 0.4.0 had the module, and billed rightly. | Each node picks a sink's first module from its own folder, and passes over one that it lacks. `bind_to_first` then logs the leader's pick. | Bind such a sink to the module that its shard's committed settings name, and let it wait for that. This is built too. |
 | A change before a common tag | 36 for 12, for about 0.5 s of tags. | `give_schedules` begins a stage that cannot keep its schedule at once, and the others at the common tag. Stages are linked only by work from before the stop. | [Built](bug-change-before-common-tag.md): such a change is refused. |
 | A new driver before a common tag | 1 for 10, for under 0.2 s. It needs a stop of under a second, and did not show in a slower run. | The driver begins at the start, but `first_tag_of_release` puts the ledger at the common tag. | Built likewise, and `apply --stop` waits for the tag. |
-| A ledger is applied while its driver is behind | 100 for 10, for as long as it ran. | `find_split` gets only what differs from the confirmed modules, and the driver does not. | Count a device that is behind as altered, so that `apply` refuses. This is built. |
-| The same with `--stop` | 100 for 10, for five to nine readings. | `find_readings_after_stop` also compares with the confirmed module. | Export the modules that each node's devices run, and compare with those. |
+| A ledger is applied while its driver is behind | 100 for 10, for as long as it ran. | `find_split` gets only what differs from the confirmed modules, and the driver does not. | Count a device that is behind as altered, so that `apply` refuses. This is built. It first went by the device's type, which refused needlessly, and missed a node that did not answer. Now it asks each device's own shard, and refuses what it cannot know. |
+| The same with `--stop` | 100 for 10, for five to nine readings. | `find_readings_after_stop` also compares with the confirmed module. | Export the modules that each node's devices run, and compare with those. This is built. The folder's list was not enough: it names what the *next* start opens, and after a `restart` that failed it billed 100 again. So each start also notes what it opened. A driver with no export counts as altered. |
 
 ## What is not listed
 
@@ -273,8 +273,6 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 | Tools | [`restart` beside an old trouble](bug-restart-excuses-new-harm.md), [`status --copies`](bug-false-go-aheads.md), [overruns after a silent link](bug-overrun-hid-in-the-socket.md), [`tail` at a frozen node](bug-tail-misses-stop-at-frozen-node.md), [a stretch of incidents in doubt](bug-failed-incident-log-unreported.md) |
 
 The leads in the sections above have none either.
-
-By the code, `apply` cannot know that a device is behind on a node which it cannot reach, and then accepts new billing beside it. It also goes by the device's type, so one that is behind elsewhere can cause a needless refusal. Neither was tried.
 
 One lead gave no wrong bill: a variant in a `State` loses its last alternative by one `apply`, and regains it by the next. A state that held it was right afterwards. Another alternative in its place was refused, and the code that lacked it quarantined its federate.
 But the regained one is let on trial without `--trial 0s`, since the table of the state's names still has it. By the code, a trial that then goes back quarantines that federate. That was not tried.
