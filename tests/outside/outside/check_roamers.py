@@ -68,6 +68,10 @@ class Truth:
         return dict(readings)
 
 
+def is_lost(zone: int, trouble: Json) -> bool:
+    return f"near[{zone}]" in trouble["text"]
+
+
 def check_order(run: Run, order: Json, truth: Truth, verdict: Verdict) -> None:
     if order["holder"] != run.vehicle:
         verdict.fail("own commands", f"{run} was given {order}")
@@ -85,7 +89,7 @@ def check_commands(run: Run, truth: Truth, verdict: Verdict) -> None:
             zones = line["zones"]
             unbroken &= {*zones}
         elif line["is"] == "trouble":
-            unbroken -= {zone for zone in zones if f"near[{zone}]" in line["text"]}
+            unbroken -= {zone for zone in zones if is_lost(zone, line)}
         elif line["is"] == "command":
             order, zone = line["order"], line["order"]["zone"]
             check_order(run, order, truth, verdict)
@@ -179,6 +183,11 @@ def find_missing(run: Run, truth: Truth, verdict: Verdict) -> list[Json]:
     for line in run.lines:
         if line["is"] == "stay":
             counted = {zone: tenure for zone, tenure in counted.items() if zone in line["zones"]}
+        elif line["is"] == "trouble":
+            for zone in [zone for zone in counted if is_lost(zone, line)]:
+                del counted[zone]
+                unconfirmed[zone, POSE] = []
+                unconfirmed[zone, SCAN] = []
         elif line["is"] == "command":
             zone, tenure = line["order"]["zone"], truth.tenure_of(line["order"])
             if counted.get(zone) is not tenure:

@@ -1,6 +1,5 @@
 """What the guards of roam.toml saw, tenure by tenure, held against the ledger and against itself."""
 
-from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -62,7 +61,7 @@ def check_steps(tenure: Tenure, verdict: Verdict) -> None:
     for number, step in enumerate(tenure.steps, 1):
         if step["n"] != number:
             return verdict.fail("seat", f"step {number} of {tenure} was counted as {step['n']}")
-    times = [step["tag"][0] for step in tenure.steps]
+    steps = {step["tag"]: step for step in tenure.steps}
     for step in tenure.steps:
         for got in step["got"]:
             if got["vehicle"] != tenure.holder or not tenure.since_ns <= got["time_ns"] <= tenure.until_ns:
@@ -71,7 +70,9 @@ def check_steps(tenure: Tenure, verdict: Verdict) -> None:
                 verdict.checked["readings in order"] += 1
             elif got["delivered_ns"] < got["time_ns"]:
                 verdict.fail("not tardy", f"{tenure} got {got} before its tag")
-            elif got["port"] not in tenure.steps[bisect_left(times, got["time_ns"])]["timed_out"]:
+            elif (got["time_ns"], 0) not in steps:
+                verdict.checked["readings that were caught as tardy, after a skipped tick"] += 1
+            elif got["port"] not in steps[got["time_ns"], 0]["timed_out"]:
                 verdict.fail("absence", f"{tenure} took {got} for absent")
             else:
                 verdict.checked["readings that were caught as tardy"] += 1
