@@ -25,28 +25,32 @@ class Weather(NamedTuple):
     jitter_s: float = 0.001
     stragglers: float = 0  # The share that comes up to a second late.
     dead: str = ""  # "up", "down" or both.
+    blocked: str = ""  # Likewise, for datagrams alone.
 
 
-CLEAR = Weather()
 WEATHERS = {
-    "clear": CLEAR,
+    "clear": Weather(),
     "lossy": Weather(loss=0.01, jitter_s=0.003),
     "stormy": Weather(loss=0.25, doubles=0.1, jitter_s=0.008),
     "echoing": Weather(doubles=0.5, stragglers=0.1),
     "slow": Weather(loss=0.02, jitter_s=0.06),
-    "no datagrams": Weather(loss=1),
+    "no datagrams": Weather(blocked="up down"),
+    "no datagrams up": Weather(blocked="up"),
+    "no datagrams down": Weather(blocked="down"),
     "dead": Weather(dead="up down"),
     "mute": Weather(dead="up"),
     "deaf": Weather(dead="down"),
 }
+# A vehicle must get fresh commands in these, however long they last.
+LASTING = ["lossy", "no datagrams", "no datagrams up", "no datagrams down", "echoing", "clear"]
 
 
 class Radio:
     """Make it on any thread, and `run` it on one. Programs that `inside` starts are in its network."""
 
-    def __init__(self, ports: list[int], seed: str) -> None:
+    def __init__(self, ports: list[int], seed: str, lasting: str) -> None:
         self.dice = random.Random(seed)
-        self.weather = CLEAR
+        self.weather = self.lasting = WEATHERS[lasting]
         self.is_calm = False
         self.counts: Counter[str] = Counter()
         self.address = LOOPBACK
@@ -86,7 +90,7 @@ class Radio:
             if self.dice.random() < 0.15:
                 self.move()
             await asyncio.sleep(self.dice.choice([0.03, 0.1, 0.3, 1, 2]))
-        self.weather = CLEAR
+        self.weather = self.lasting
 
     def move(self) -> None:
         """Answers to the old address are lost. Half the time the connections break too."""
@@ -126,7 +130,7 @@ class Radio:
         weather = self.weather
         self.counts[f"datagrams {way}"] += 1
         for _ in range(1 + (self.dice.random() < weather.doubles)):
-            if way not in weather.dead and self.dice.random() >= weather.loss:
+            if way not in weather.dead + weather.blocked and self.dice.random() >= weather.loss:
                 most_s = 1 if self.dice.random() < weather.stragglers else weather.jitter_s
                 asyncio.get_running_loop().call_later(self.dice.uniform(0, most_s), arrive)
 

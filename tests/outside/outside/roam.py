@@ -15,7 +15,7 @@ from typing import IO, Callable
 
 from .clients import Client, DurableSubscriber, Publisher, Setting, Target
 from .edits import Edits
-from .radio import Radio
+from .radio import LASTING, Radio
 from .record import note
 from .recorder import Load, Stuck, find_origin, stop, wait_for
 from .watcher import Watcher
@@ -76,11 +76,12 @@ class RoamFaults(Edits):
 
 
 class Roamer(Client):
-    def __init__(self, setting: Setting, name: str, period_ms: int) -> None:
+    def __init__(self, setting: Setting, number: int, period_ms: int) -> None:
+        name = f"AGV-{number}"
         super().__init__(setting, name, "roamed")
         self.period_ms = period_ms
         self.ports = [node["port"] for node in tomllib.loads(setting.target.cluster.read_text())["node"]]
-        self.radio = Radio(self.ports, f"{setting.seed} {name} radio")
+        self.radio = Radio(self.ports, f"{setting.seed} {name} radio", LASTING[number % len(LASTING)])
         self.paused_until: float | None = None
         self.gone_home = False
         subprocess.run(setting.target.command("certify", "--client", name, "--pool", "near"), check=True,
@@ -133,8 +134,7 @@ class RoamRecorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s * 2)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
-        self.roamers = [Roamer(self.setting, f"AGV-{number}", load.period_ms)
-                        for number in range(load.roamers)]
+        self.roamers = [Roamer(self.setting, number, load.period_ms) for number in range(load.roamers)]
         self.books = [DurableSubscriber(self.setting, name) for name in ("office", "ledger")]
         self.publishers: list[Publisher] = []
         self.load_ends = time.monotonic() + load.seconds
