@@ -184,10 +184,10 @@ def find_missing(run: Run, truth: Truth, verdict: Verdict) -> list[Json]:
         if line["is"] == "stay":
             counted = {zone: tenure for zone, tenure in counted.items() if zone in line["zones"]}
         elif line["is"] == "trouble":
-            for zone in [zone for zone in counted if is_lost(zone, line)]:
-                del counted[zone]
-                unconfirmed[zone, POSE] = []
-                unconfirmed[zone, SCAN] = []
+            counted = {zone: tenure for zone, tenure in counted.items() if not is_lost(zone, line)}
+            for zone, port in unconfirmed:
+                if is_lost(zone, line):
+                    unconfirmed[zone, port].clear()
         elif line["is"] == "command":
             zone, tenure = line["order"]["zone"], truth.tenure_of(line["order"])
             if counted.get(zone) is not tenure:
@@ -255,3 +255,4 @@ def check_roamers(record: Record, skew: int, verdict: Verdict) -> None:
             verdict.fail("ingress", f"a guard got {reading}, which nobody sent")
     for event in record.events("radio"):
         verdict.checked.update({f"radio: {what}": count for what, count in event["counts"].items()})
+        verdict.checked.update(f"radio: {what}" for _, what in event["changes"])

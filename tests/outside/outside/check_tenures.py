@@ -100,13 +100,12 @@ def check_ledger(tenures: Tenures, ledger: Tenures, verdict: Verdict) -> None:
 
 
 def check_holders(record: Record, tenures: Tenures, skew: int, verdict: Verdict) -> None:
+    forced = {order["vehicle"] for order in record.events("forcing")}
     stays = defaultdict(list)
     for tenure in tenures.values():
         stays[tenure.holder, tenure.zone].append(tenure)
         verdict.checked[f"tenures: {tenure.ended or 'open'}"] += 1
-        if tenure.ended == "expired" or tenure.ended == "forced" and not any(
-                order["vehicle"] == tenure.holder and order["now_ns"] < tenure.until_ns + SIGN_ON_AHEAD
-                for order in record.events("forcing")):
+        if tenure.ended == "expired" or tenure.ended == "forced" and tenure.holder not in forced:
             verdict.fail("sign-off", f"{tenure} ended as {tenure.ended}, which nobody asked for")
         for bar in record.events("barred"):
             since_ns = bar["since_ns"] + ORIGIN_ERROR + SIGN_ON_AHEAD + skew

@@ -53,6 +53,7 @@ class Radio:
         self.weather = self.lasting = WEATHERS[lasting]
         self.is_calm = False
         self.counts: Counter[str] = Counter()
+        self.changes: list[tuple[int, str]] = []  # Each with its time on the wall clock.
         self.address = LOOPBACK
         self.uplinks: dict[tuple[int, Address], socket.socket] = {}  # By node's port and vehicle's socket.
         self.streams: set[asyncio.StreamWriter] = set()
@@ -86,7 +87,7 @@ class Radio:
         while not self.is_calm:
             name = self.dice.choice(["clear", "lossy", "lossy", "lossy"] * 3 + [*WEATHERS])
             self.weather = WEATHERS[name]
-            self.counts[name] += 1
+            self.changes.append((time.time_ns(), name))
             if self.dice.random() < 0.15:
                 self.move()
             await asyncio.sleep(self.dice.choice([0.03, 0.1, 0.3, 1, 2]))
@@ -95,7 +96,7 @@ class Radio:
     def move(self) -> None:
         """Answers to the old address are lost. Half the time the connections break too."""
         self.address = f"127.0.1.{self.dice.randint(1, 250)}"
-        self.counts["new address"] += 1
+        self.changes.append((time.time_ns(), "new address"))
         self.close_uplinks()
         if self.dice.random() < 0.5:
             for stream in self.streams:

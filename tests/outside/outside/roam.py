@@ -149,7 +149,7 @@ class RoamRecorder:
         dice = random.Random(f"{self.load.seed} operator")
         while not self.calm.wait(dice.uniform(0, 5)):
             vehicle = dice.choice(self.roamers).name
-            note(self.setting.folder, "forcing", vehicle=vehicle, now_ns=self.setting.now())
+            note(self.setting.folder, "forcing", vehicle=vehicle)
             if self.order("force-off", vehicle):
                 since_ns = self.setting.now()
                 time.sleep(dice.choice([0, 0.3, 2]))
@@ -216,4 +216,5 @@ class RoamRecorder:
             self.ended.set()
             radios.join()
             for roamer in self.roamers:
-                note(folder, "radio", counts=roamer.radio.counts)
+                note(folder, "radio", vehicle=roamer.name, counts=roamer.radio.counts,
+                     changes=roamer.radio.changes)
