@@ -270,9 +270,10 @@ std::optional<Route> Courier::write(Bytes& out, Duration now) {
     pad(out, end);
     return Route::datagram;
   }
+  outbox_.watch_lanes(now);
   probe_due_ = probe_due_ && outbox_.has_lost();
   if (probe_due_ || in_flight_ < gauge_.window()) {
-    if (outbox_.has_ready(gauge_.lane_window())) return write_loads(out, now);
+    if (outbox_.has_ready(gauge_.lane_limits())) return write_loads(out, now);
     if (outbox_.has_unsent()) gauge_.on_lane_full();
   }
   if (asks_ || now >= arrivals_.due()) return alone(route_.route());
@@ -307,7 +308,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
     hurry_until_ = std::max(hurry_until_, now + burst);
   flight.wary = !is_timed && now < hurry_until_;
   const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
-  flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
+  flight.loads = outbox_.fill(out, start + size, gauge_.lane_limits(), twice);
   // What a dead TCP connection loses must not count against datagrams, or it would be sent there again.
   if (route_.route() == Route::stream) {
     for (Load& load : flight.loads) load.tries = 0;

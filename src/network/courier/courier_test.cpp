@@ -249,6 +249,39 @@ TEST(Courier, LiveFramesPassABacklogOnAGigabitPath) {
   EXPECT_LE(pair.worst_lag(0, 0), 7ms);
 }
 
+TEST(Courier, ALiveLaneIsNotHeldWhenThePathSlowsDownOrJitters) {
+  for (const bool jitters : {false, true}) {
+    Pair pair{{.delay = 100us}};
+    pair.tick(100, 0, 30'000);
+    // Its rate rises too, as in a surge.
+    for (int tick = 0; tick < 300; ++tick) {
+      pair.path.delay = jitters && tick % 4 == 0 ? 100us : 10ms;
+      pair.tick(1, 0, 300'000);
+    }
+    EXPECT_LE(pair.worst_lag(0, 0), 20ms) << jitters;
+  }
+}
+
+TEST(Courier, ALiveLaneWorksOffTheBacklogOfAStallOnASlowPath) {
+  Pair pair{{.delay = 100us}};
+  pair.tick(100, 0, 200'000);
+  pair.path = {.delay = 10ms, .cut = {true, true}};
+  pair.tick(15, 0, 200'000);
+  pair.path.cut = {};
+  pair.tick(200, 0, 200'000);
+  EXPECT_LE(pair.worst_lag(0, 200), 11ms);
+}
+
+TEST(Courier, ACatchUpThatIsFedAsItArrivesStaysOutOfTheWayOfLiveFrames) {
+  Pair pair{{.per_byte = 20ns}};
+  pair.tick(100, 1, 20'000);
+  for (int tick = 0; tick < 300; ++tick) {
+    while (pair.ends[0].undelivered < 40) pair.send(0, 1, 50'000);
+    pair.tick(1, 0, 100);
+  }
+  EXPECT_LE(pair.worst_lag(0, 30), 8ms);
+}
+
 TEST(Courier, ABacklogIsNotStarved) {
   Pair pair{{.per_byte = 80ns}};
   pair.run_for(1s);

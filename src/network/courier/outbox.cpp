@@ -7,10 +7,6 @@ namespace {
 
 constexpr unsigned choices_per_turn = 4;
 
-bool may_send(const OutboundLane& lane, std::size_t lane_window) {
-  return lane.unsent() > 0 && lane.outstanding() < std::min<std::uint64_t>(lane_window, lane_span);
-}
-
 std::size_t room_in(const Bytes& out, std::size_t size) {
   return size - std::min(size, out.size() + max_chunk_head_bytes);
 }
@@ -20,13 +16,20 @@ std::size_t room_in(const Bytes& out, std::size_t size) {
 void Outbox::push(Flow flow, ByteView head, const SharedBytes& body) {
   const Lane number = lane_of_.try_emplace(flow, lane_of_.size() % max_lanes).first->second;
   if (number == lanes_.size()) lanes_.emplace_back();
-  OutboundLane& lane = lanes_[number];
+  GaugedLane& lane = lanes_[number];
   note_items(lane_of_.tree().get_sequence_cref());
   note_use(&lane);
   const std::uint64_t before = lane.unsent();
   lane.push(head, body);
   unsent_ += lane.unsent() - before;
   held_ += lane.unsent() - before;
+  lane.gauge.on_pushed(lane.unsent() - before, lane.unsent());
+}
+
+void Outbox::watch_lanes(Duration now) {
+  if (now - span_began_at_ < LaneGauge::span) return;
+  for (GaugedLane& lane : lanes_) lane.gauge.end_span(now - span_began_at_, lane.unsent() == 0);
+  span_began_at_ = now;
 }
 
 Loads Outbox::fill_with_lost(Bytes& out, std::size_t size, bool twice) {
@@ -45,25 +48,26 @@ Loads Outbox::fill_with_lost(Bytes& out, std::size_t size, bool twice) {
   return loads;
 }
 
-Loads Outbox::fill(Bytes& out, std::size_t size, std::size_t lane_window, bool twice) {
+Loads Outbox::fill(Bytes& out, std::size_t size, const LaneLimits& limits, bool twice) {
   Loads loads = fill_with_lost(out, size, twice);
   while (room_in(out, size) > 0) {
-    const std::optional<Lane> lane = choose(lane_window);
+    const std::optional<Lane> lane = choose(limits);
     if (!lane) break;
     const Load& load = loads.emplace_back(Load{lanes_[*lane].take_fresh(room_in(out, size)), *lane});
     unsent_ -= load.range.end - load.range.begin;
+    if (lanes_[*lane].unsent() == 0) lanes_[*lane].gauge.on_drained();
     put(out, load);
   }
   return loads;
 }
 
-std::optional<Lane> Outbox::choose(std::size_t lane_window) {
+std::optional<Lane> Outbox::choose(const LaneLimits& limits) {
   if (unsent_ == 0) return std::nullopt;
   const bool in_turn = ++choices_ % choices_per_turn == 0;
   std::optional<Lane> chosen;
   for (std::size_t step = 1; step <= lanes_.size(); ++step) {
     const auto lane = static_cast<Lane>((turn_ + step) % lanes_.size());
-    if (!may_send(lanes_[lane], lane_window)) continue;
+    if (!lanes_[lane].may_send(limits)) continue;
     if (in_turn) {
       turn_ = lane;
       return lane;
@@ -117,8 +121,8 @@ bool Outbox::has_lost() {
   return false;
 }
 
-bool Outbox::has_ready(std::size_t lane_window) {
-  const auto ready = [&](const OutboundLane& lane) { return may_send(lane, lane_window); };
+bool Outbox::has_ready(const LaneLimits& limits) {
+  const auto ready = [&](const GaugedLane& lane) { return lane.may_send(limits); };
   return has_lost() || (unsent_ > 0 && std::ranges::any_of(lanes_, ready));
 }
 

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "courier/lane.hpp"
+#include "courier/lane_gauge.hpp"
 
 namespace tw::net {
 
@@ -28,7 +29,10 @@ class Outbox {
  public:
   void push(Flow flow, ByteView head, const SharedBytes& body);
   /// Appends chunks until `out` has `size` bytes. With `twice`, what is resent goes in the next packet too.
-  Loads fill(Bytes& out, std::size_t size, std::size_t lane_window, bool twice);
+  Loads fill(Bytes& out, std::size_t size, const LaneLimits& limits, bool twice);
+
+  /// Call it before each `fill`.
+  void watch_lanes(Duration now);
 
   void acknowledge(const Load& load);
   /// Returns whether there is anything of it to resend.
@@ -37,15 +41,23 @@ class Outbox {
   void repeat_all();
 
   /// Whether `fill` would add anything.
-  [[nodiscard]] bool has_ready(std::size_t lane_window);
+  [[nodiscard]] bool has_ready(const LaneLimits& limits);
   [[nodiscard]] bool has_lost();
   [[nodiscard]] bool has_unsent() const { return unsent_ > 0; }
   /// Bytes that are not yet acknowledged.
   [[nodiscard]] std::uint64_t held() const { return held_; }
 
  private:
+  struct GaugedLane : OutboundLane {
+    LaneGauge gauge;
+
+    [[nodiscard]] bool may_send(const LaneLimits& limits) const {
+      return unsent() > 0 && outstanding() < std::min<std::uint64_t>(gauge.window(limits), lane_span);
+    }
+  };
+
   Loads fill_with_lost(Bytes& out, std::size_t size, bool twice);
-  std::optional<Lane> choose(std::size_t lane_window);
+  std::optional<Lane> choose(const LaneLimits& limits);
   void put(Bytes& out, const Load& load) const;
 
   boost::container::small_flat_map<Flow, Lane, 3> lane_of_;
@@ -54,7 +66,8 @@ class Outbox {
   std::uint64_t held_ = 0;
   unsigned choices_ = 0;
   std::size_t turn_ = 0;
-  boost::container::small_vector<OutboundLane, 3> lanes_;
+  Duration span_began_at_{};
+  boost::container::small_vector<GaugedLane, 3> lanes_;
 };
 
 }  // namespace tw::net

@@ -22,10 +22,15 @@ constexpr std::size_t least_lane_window = std::size_t{256} << 10U;
 constexpr Duration tolerable_queue = 2ms;
 /// The least round trip is forgotten after two of these, since the route may have changed.
 constexpr Duration era = 10s;
+constexpr Duration worst_kept_for = 1s;
 
 }  // namespace
 
 void PathGauge::on_round_trip(Duration sample, Duration unread, Duration now) {
+  if (sample >= worst_round_trip_ || now > worst_at_ + worst_kept_for) {
+    worst_round_trip_ = sample;
+    worst_at_ = now;
+  }
   if (unread <= sample) watch_queue(sample - unread, now);
   if (!round_trip_) round_trip_ = sample;
   // A peer that was paused says nothing about the path.
@@ -85,7 +90,10 @@ void PathGauge::set_peer_buffer(std::size_t bytes) {
   window_ = std::min(window_, most_window_);
 }
 
-std::size_t PathGauge::lane_window() const { return std::min(lane_window_, window_ * 3 / 4); }
+LaneLimits PathGauge::lane_limits() const {
+  const std::size_t most = window_ * 3 / 4;
+  return {most, std::min(lane_window_, most), worst_round_trip_};
+}
 
 Duration PathGauge::answer_time() const {
   return round_trip_ ? *round_trip_ + std::max(least_margin, 4 * deviation_) : first_answer_time;

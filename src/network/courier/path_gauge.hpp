@@ -3,14 +3,14 @@
 #include <cstddef>
 #include <optional>
 
-#include "tagwarden/time.hpp"
+#include "courier/lane_gauge.hpp"
 
 namespace tw::net {
 
 /// What acknowledgements say about the path to one peer, and how much may be on it.
 ///
 /// Scattered loss is no sign of congestion, so the window shrinks only when about a tenth of the packets go.
-/// A queue that stands in the path shrinks each lane's window first, so that one lane cannot delay the rest.
+/// A queue that stands in the path shrinks the window of backlogs first, so that they cannot delay the rest.
 class PathGauge {
  public:
   /// For `unread` of it, the packet or its answer waited for a busy worker. That is no queue in the path.
@@ -24,7 +24,7 @@ class PathGauge {
   void set_peer_buffer(std::size_t bytes);
 
   [[nodiscard]] std::size_t window() const { return window_; }
-  [[nodiscard]] std::size_t lane_window() const;
+  [[nodiscard]] LaneLimits lane_limits() const;
   [[nodiscard]] bool is_congested() const { return congested_; }
   /// How long an acknowledgement that is sent at once may take.
   [[nodiscard]] Duration answer_time() const;
@@ -58,6 +58,8 @@ class PathGauge {
   Duration least_this_era_ = forever;
   Duration least_last_era_ = forever;
   Duration era_ends_at_ = Duration::min();
+  Duration worst_round_trip_{};  // Of the last second or so.
+  Duration worst_at_{};
 };
 
 }  // namespace tw::net
