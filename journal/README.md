@@ -69,6 +69,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | The network | The question |
 |---|---|
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
+| [Live lanes](live-lanes.md) | Why did a slower path put a live log 400 ms behind? |
 | [The edge](edge.md) | How do thousands of clients on bad radios keep their deadlines, and cost a shard little? |
 | [A vehicle's cost](vehicle-cost.md) | How few packets and how little processor time can a vehicle take, and how does a fleet connect at once? |
 | [A vehicle's turn](vehicle-turns.md) | Why is a vehicle's tick so dear, why does lateness add packets, and what does a takeover cost a vehicle? |
