@@ -2,9 +2,12 @@
 # A whole run of the port, with one command on every host. It is copied into the folder that examples/port/kit writes.
 set -euo pipefail
 
+is_bare=false
+[[ ${1:-} != --bare ]] || { is_bare=true && shift; }
 if (($# < 4)); then
   cat >&2 <<'END'
 Usage: trial NAME DATA START_IN SECONDS [OPTIONS OF tagwarden node]
+       trial --bare NAME DATA START_IN SECONDS    The bare probe, in place of the port.
 
 Run it on every host within START_IN seconds. NAME is a node's, or one of --vehicles-on.
 DATA is a new folder, with the same name on each.
@@ -12,14 +15,15 @@ The hosts fetch the ticket and the summaries from each other by plain HTTP, on p
 Each waits PATIENCE seconds, or 120, for the ticket, for the stop and for another's summary.
 The first host of the cluster file prints the report, and leaves it in DATA/report.json.
 DATA/short-report.json is the same with its long lists cut.
+It fails if a host's clock is over MAX_SKEW_MS, or 5, from the first host's.
 END
   exit 1
 fi
 
 kit=$(dirname "$(realpath "$0")")
 me=$1 data=$(realpath "$2") start_in=$3
-warm_up=2
-last_second=$((warm_up + $4))
+warm_up=2 seconds=$4
+last_second=$((warm_up + seconds))
 shift 4
 port=7380
 fetches_at_once=64
@@ -27,6 +31,7 @@ patience=${PATIENCE:-120}
 run=$(basename "$data")
 served=$data/served/$run
 node_failure=0
+export PYTHONPATH=$kit
 
 # A line for each host: its name, its address, and the file that it ends with.
 hosts=$(python3 -c '
@@ -69,6 +74,12 @@ run_vehicles() {
   } | LD_LIBRARY_PATH=$kit/lib "$kit/port_vehicles" >"$data/$result"
 }
 
+run_probe() {
+  [[ $me != "$first" ]] || { echo $((EPOCHSECONDS + start_in)) >"$data/ticket" && mv "$data/ticket" "$served"; }
+  ticket=$(fetch_within "$patience" "http://$first_address:$port/$run/ticket")
+  LD_LIBRARY_PATH=$kit/lib "$kit/port_probe" "$kit/probe.json" "$address" "$data" "$ticket" "$seconds" >"$data/$result"
+}
+
 await_fetch() {
   for ((waited = 0; waited < start_in + 2 * patience; ++waited)); do
     grep -q "$result HTTP/1.1\" 200" "$data/served.log" && sleep 2 && return
@@ -80,14 +91,19 @@ await_fetch() {
 
 report() {
   # What a host without a file did counts as missed.
-  awk -v at=":$port/$run/" '{ print "url = http://" $2 at $3 }' <<<"$hosts" |
+  awk -v at=":$port/$run/" '{ print "url = http://" $2 at $1 ".clock\nurl = http://" $2 at $3 }' <<<"$hosts" |
     fetch_within "$patience" --create-dirs --output-dir "$data/summaries" --remote-name-all \
       --remove-on-error --config - || true
   local failure=0
-  export PYTHONPATH=$kit
+  if $is_bare; then
+    python3 -B -m harrowgate.probe "$data"
+    python3 -B -m harrowgate.clocks report "$data"
+    return
+  fi
   "$kit/host" merge "$data"/summaries/*.summary --until "${last_second}s" --report "$data/report.json" ||
     failure=$?
   [[ -z $(ls "$kit/vehicles") ]] || python3 -B -m harrowgate.fleet_hosts "$kit" "$data" || failure=$?
+  python3 -B -m harrowgate.clocks report "$data" || failure=$?
   python3 -B -m harrowgate.short_report <"$data/report.json" >"$data/short-report.json"
   return "$failure"
 }
@@ -107,7 +123,11 @@ runpy.run_module("http.server", run_name="__main__")' \
   --directory "$data/served" --bind "$address" "$port" &>"$data/served.log" &
 exec 3>&2
 trap finish EXIT
-if [[ -d $kit/vehicles/$me ]]; then run_vehicles; else run_node "$@"; fi &>"$data/$me.log"
+if [[ $me == "$first" ]]; then python3 -B -m harrowgate.clocks serve "$address" & fi
+{
+  python3 -B -m harrowgate.clocks compare "$first_address" "$patience" >"$served/$me.clock"
+  if $is_bare; then run_probe; elif [[ -d $kit/vehicles/$me ]]; then run_vehicles; else run_node "$@"; fi
+} &>"$data/$me.log"
 mv "$data/$result" "$served"
 if [[ $me == "$first" ]]; then report; else await_fetch; fi
 exit "$node_failure"

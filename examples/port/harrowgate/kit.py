@@ -13,6 +13,7 @@ from .driver import number_from
 from .files import write_federation
 from .fleet_hosts import write_orders
 from .layout import lay_out
+from .probe import write_shape
 from .processes import BUILD, TAGWARDEN, VEHICLES
 
 SCRIPTS = Path(__file__).resolve().parent.parent
@@ -37,7 +38,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 
 
 def copy_programs(out: Path) -> None:
-    for program in (TAGWARDEN, VEHICLES, BUILD / "lib" / "port.so"):
+    for program in (TAGWARDEN, VEHICLES, VEHICLES.with_name("port_probe"), BUILD / "lib" / "port.so"):
         subprocess.run(["strip", "--strip-debug", "-o", out / program.name, program], check=True)
     (out / "lib").mkdir()
     needed = subprocess.run(["ldd", TAGWARDEN, VEHICLES], check=True, stdout=subprocess.PIPE,
@@ -58,6 +59,7 @@ def write_kit(options: argparse.Namespace) -> None:
     (options.out / "layout.json").write_text(json.dumps(shape))
     layout = lay_out(*shape)
     write_orders(options.out, layout, options.vehicles_on)
+    write_shape(options.out, layout, options.vehicles_on)
     with tempfile.TemporaryDirectory() as folder:
         federation = write_federation(layout, Path(folder), None, seats=bool(options.vehicles_on),
                                       radio=options.radio)

@@ -7,6 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from .clocks import judge
 from .kit import main
 from .short_report import shorten
 
@@ -23,11 +24,11 @@ class KitTest(unittest.TestCase):
         flags = ["--scale=0.004", *(["--vehicles-on", ",".join(vehicle_hosts)] if vehicle_hosts else [])]
         self.assertEqual(main([str(folder / "cluster.toml"), str(folder / "kit"), *flags]), 0)
 
-    def start(self, name, start_in=15, patience=120):
+    def start(self, name, start_in=15, patience=120, flags=()):
         data = self.folder / name / "run"
         data.parent.mkdir()
         return subprocess.Popen(
-            [self.folder / "kit/trial", name, data, str(start_in), "1", "--no-realtime"],
+            [self.folder / "kit/trial", *flags, name, data, str(start_in), "1", "--no-realtime"],
             env={**os.environ, "PATIENCE": str(patience)})
 
     def read(self, report):
@@ -39,6 +40,7 @@ class KitTest(unittest.TestCase):
         self.assertEqual({host.wait(240) for host in hosts}, {0})
         report = self.read("report.json")
         self.assertEqual(set(report["machines"]["each"]), set(NODES))
+        self.assertIn(report["worst_clock"]["host"], NODES + vehicle_hosts)
         self.assertEqual(report["verify"]["violations"], 0)
         self.assertGreater(report["budgets"]["avoid"]["owed"], 0)
         return report
@@ -65,3 +67,17 @@ class KitTest(unittest.TestCase):
         self.assertEqual(report["vehicles"]["processes"], 2)
         self.assertGreater(report["vehicles"]["readings"], 0)
         self.assertEqual(report["ledger"]["problems"], [])
+
+    def test_the_bare_probe_runs_on_the_same_hosts(self):
+        fleet = [f"{NETWORK}.11", f"{NETWORK}.12"]
+        self.write_kit(fleet)
+        hosts = [self.start(name, flags=["--bare"]) for name in NODES + fleet]
+        self.assertEqual({host.wait(240) for host in hosts}, {0})
+        report = self.read("report.json")
+        self.assertEqual(report["owed"], 12 * 100)
+        self.assertTrue(0 < report["received"] <= report["owed"], report)
+        self.assertLessEqual(max(report["on_time"], report["informed"]), report["received"])
+
+    def test_a_clock_fails_the_trial_only_if_it_is_surely_off(self):
+        clocks = {"quay": {"ahead_ms": 6, "error_ms": 2}, "yard": {"ahead_ms": -8, "error_ms": 2}}
+        self.assertEqual([failure.split()[3] for failure in judge(clocks, 5)], ["yard"])
