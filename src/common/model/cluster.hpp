@@ -21,8 +21,10 @@ struct NodeSpec {
   std::uint16_t web_port = 0;  // For its page and its metrics. Zero: it serves neither.
   std::string rack{};          // Nodes that may fail together have the same. Empty for none.
   bool retired = false;        // No plan or file has one. See node_list.hpp.
+  bool leads = true;           // Otherwise it only stores logs and votes.
 
   static constexpr std::size_t format_3_fields = 5;
+  static constexpr std::size_t format_5_fields = 7;
 
   /// The thread for shards of Python federates comes last, and exists only where there are some.
   [[nodiscard]] std::uint32_t python_worker() const { return threads + 1; }

@@ -38,6 +38,14 @@ struct RowMarks {
   static constexpr std::size_t format_3_fields = 2;
 };
 
+/// What a sink's or a durable subscriber's unread messages may take in a shard, and what happens past that.
+struct Allowance {
+  std::uint64_t bytes = 0;  // Zero: all the room that is left.
+  bool gaps = false;        // Its oldest messages are dropped. Otherwise the shard pauses.
+
+  friend bool operator==(const Allowance&, const Allowance&) = default;
+};
+
 struct FederateDecl {
   std::string name;         // "ledger", "guard[7]" or "guard[AGV-101]".
   std::uint32_t bank = 0;   // Shared by the federates of one declaration.
@@ -65,6 +73,8 @@ struct FederateDecl {
   std::vector<std::uint32_t> input_widths;
   abi::Mask slots_from_file = 0;  // The wide outputs whose width, or any of whose slots, the file gives.
   std::optional<SeatSpec> seat;
+  Allowance allowance{};        // Of a sink.
+  std::uint32_t peak_rate = 0;  // Of an ingress port: its `rate` in a surge. Zero: the same.
 
   [[nodiscard]] bool keyed() const { return indices_used > 0; }
   [[nodiscard]] Duration time_limit_or_default() const {
@@ -109,6 +119,8 @@ struct Subscriber {
   std::uint16_t output = 0;
   std::uint32_t output_slot = 0;
   Location location;
+  Allowance allowance{};
+  bool states_when_full = false;
 };
 
 struct BlackBoxSpec {

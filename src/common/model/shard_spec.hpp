@@ -75,9 +75,11 @@ struct FederateSpec {
   /// How long after a tag it may start, and still keep every budget and maxwait after it.
   Duration latest_start{};
   std::optional<SeatSpec> seat;
+  Allowance allowance{};  // Of a sink.
 
   static constexpr std::size_t format_1_fields = 17;
   static constexpr std::size_t format_3_fields = 20;
+  static constexpr std::size_t format_5_fields = 22;
 
   [[nodiscard]] bool is_spare() const { return seat && seat->is_spare; }
   [[nodiscard]] bool is_in_pool() const { return seat && !seat->pool.empty(); }
@@ -113,6 +115,11 @@ struct InboundLinkSpec {
 struct SubscriberSpec {
   std::string name;
   Channel channel = 0;
+  Allowance allowance{};
+
+  static constexpr std::size_t format_5_fields = 2;
+
+  friend bool operator==(const SubscriberSpec&, const SubscriberSpec&) = default;
 };
 
 struct ShardSpec {

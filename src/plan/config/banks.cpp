@@ -59,11 +59,11 @@ bool read_size(Draft& draft, Bank& bank) {
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
   static const std::vector<std::string> ingress_keys{
       "count",  "rows",   "pin",  "copies", "tags",        "progress_every", "max_ahead",
-      "driver", "params", "rate", "key",    "stale_after", "delivery"};
+      "driver", "params", "rate", "key",    "stale_after", "delivery",       "peak_rate"};
   static const std::vector<std::string> federate_keys{
-      "type",           "count",      "rows", "params", "timers", "maxwait",  "maxwait_range",
-      "complete",       "deadline",   "cost", "pin",    "copies", "optional", "widths",
-      "command_period", "time_limit", "key",  "rate",   "spare"};
+      "type",           "count",      "rows", "params", "timers", "maxwait",   "maxwait_range",
+      "complete",       "deadline",   "cost", "pin",    "copies", "optional",  "widths",
+      "command_period", "time_limit", "key",  "rate",   "spare",  "when_full", "allowance"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
   if (bank.ingress && !bank.section.has("driver")) {

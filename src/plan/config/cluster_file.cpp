@@ -31,12 +31,13 @@ std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
   std::vector<NodeSpec> nodes;
   std::map<std::string, std::uint32_t> lines;  // Where each name and each address was first used.
   for (const Section& section : sections) {
-    section.allow({"name", "host", "port", "threads", "web_port", "rack"});
+    section.allow({"name", "host", "port", "threads", "web_port", "rack", "leads"});
     const auto name = section.require("name", as_node_name);
     const auto host = section.require("host", as_host);
     const auto port = section.require("port", as_port);
     const auto web_port = section.get("web_port", as_port);
     const auto rack = section.get("rack", as_node_name);
+    const auto leads = section.get("leads", as_bool);
     const auto threads =
         section.get("threads", [](const Value& n) { return as_whole(n, 1, limits::threads); });
     if (!name || !host || !port) continue;
@@ -46,18 +47,36 @@ std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
       const auto [first, is_new] = lines.emplace(own, section.location().line);
       if (!is_new) section.error({}, fmt::format("the node at line {} already has {}", first->second, own));
     }
-    nodes.push_back(
-        {*name, *host, *port, threads.value_or(auto_threads), web_port.value_or(0), rack.value_or("")});
+    nodes.push_back({.name = *name,
+                     .host = *host,
+                     .port = *port,
+                     .threads = threads.value_or(auto_threads),
+                     .web_port = web_port.value_or(0),
+                     .rack = rack.value_or(""),
+                     .leads = leads.value_or(true)});
   }
   return nodes;
 }
 
 /// A node that names none has one to itself.
-std::size_t count_racks(const Cluster& cluster) {
+std::size_t count_racks(std::span<const NodeSpec> nodes) {
   std::set<std::string> named;
-  for (const NodeSpec& node : cluster.nodes) named.insert(node.rack);
+  for (const NodeSpec& node : nodes) named.insert(node.rack);
   named.erase("");
-  return named.size() + std::ranges::count(cluster.nodes, "", &NodeSpec::rack);
+  return named.size() + std::ranges::count(nodes, "", &NodeSpec::rack);
+}
+
+void check_racks(std::vector<NodeSpec> nodes, const Section& root) {
+  const std::size_t count = nodes.size();
+  if (const std::size_t racks = count_racks(nodes); racks < std::min<std::size_t>(3, count))
+    return root.error(
+        "node",
+        fmt::format("a shard's copies never share a rack, so name at least 3 or none, not {}", racks));
+  std::erase_if(nodes, [](const NodeSpec& node) { return !node.leads; });
+  if (count_racks(nodes) < std::min<std::size_t>(2, count))
+    root.error("node",
+               "each shard needs a leader and a copy that can take over, so at least two nodes, in different "
+               "racks, must be without leads = false");
 }
 
 }  // namespace
@@ -82,11 +101,7 @@ LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& 
     root.error({}, "there are no nodes; declare each under the heading [[node]]");
   } else {
     cluster.nodes = read_nodes(nodes);
-    if (const std::size_t racks = count_racks(cluster);
-        racks < std::min<std::size_t>(3, cluster.nodes.size()))
-      root.error(
-          "node",
-          fmt::format("a shard's copies never share a rack, so name at least 3 or none, not {}", racks));
+    check_racks(cluster.nodes, root);
   }
   if (problems.any()) return {.problems = problems.list()};
   return {.cluster = std::move(cluster)};
@@ -107,6 +122,7 @@ std::string cluster_file_text(const Cluster& cluster) {
     if (node.threads != auto_threads) nodes.back().as_table()->insert("threads", node.threads);
     if (node.web_port != 0) nodes.back().as_table()->insert("web_port", node.web_port);
     if (!node.rack.empty()) nodes.back().as_table()->insert("rack", node.rack);
+    if (!node.leads) nodes.back().as_table()->insert("leads", false);
   }
   const toml::table root{{"copies", cluster.copies},
                          {"hop", to_text(cluster.hop)},

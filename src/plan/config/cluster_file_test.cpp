@@ -36,6 +36,16 @@ TEST(ClusterFile, NamesThreeRacksOrNone) {
   EXPECT_EQ(to_bytes(parse_cluster(cluster_file_text(cluster)).cluster.value()), to_bytes(cluster));
 }
 
+TEST(ClusterFile, TwoRacksMustBeAbleToLead) {
+  Cluster cluster = local_cluster(4);
+  for (std::size_t i = 0; i < cluster.nodes.size(); ++i) cluster.nodes[i].port = 7'400 + i;
+  cluster.nodes[0].rack = cluster.nodes[1].rack = "north";
+  cluster.nodes[3].leads = false;
+  EXPECT_EQ(to_bytes(parse_cluster(cluster_file_text(cluster)).cluster.value()), to_bytes(cluster));
+  cluster.nodes[2].leads = false;
+  EXPECT_THAT(describe(parse_cluster(cluster_file_text(cluster)).problems), HasSubstr("at least two nodes"));
+}
+
 TEST(ClusterFile, ListsEveryProblem) {
   const LoadedCluster loaded = parse_cluster(R"(copys = 3
     node = [{ name = "a", host = "h", port = 1 },

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "config/allowance.hpp"
 #include "config/draft.hpp"
 #include "config/limits.hpp"
 #include "config/ports.hpp"
@@ -17,6 +18,8 @@ Duration as_period(const Value& value) {
   return period;
 }
 
+std::uint32_t as_rate(const Value& value) { return as_whole(value, 1, 10'000'000); }
+
 /// Sets one bank's members from the keys of its declaration.
 class Expander {
  public:
@@ -27,7 +30,7 @@ class Expander {
     create(number);
     set("pin", &FederateDecl::pin, [&](const Value& node) { return as_node(node); });
     set("copies", &FederateDecl::copies, as_copies);
-    set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
+    set("rate", &FederateDecl::rate, as_rate);
     if (bank_.ingress) return read_ingress();
     set("complete", &FederateDecl::complete, as_bool);
     set("cost", &FederateDecl::cost, as_duration);
@@ -41,6 +44,7 @@ class Expander {
       return as_wait(deadline);
     });
     read_spare();
+    read_when_full();
     read_fail_safe();
     read_maxwait();
     read_timers();
@@ -70,6 +74,15 @@ class Expander {
     for (FederateDecl& member : members()) {
       if (member.seat) member.seat->name = member.name;
     }
+  }
+
+  void read_when_full() {
+    for (const char* key : {"when_full", "allowance"}) {
+      if (section_.has(key) && type_.kind != abi::Kind::sink)
+        return section_.error(key, fmt::format("only a sink has an allowance; {} is not one", type_.name));
+    }
+    const Allowance allowance = read_allowance(section_, draft_.federation.retention);
+    for (FederateDecl& member : members()) member.allowance = allowance;
   }
 
   [[nodiscard]] std::span<FederateDecl> members() const {
@@ -114,6 +127,12 @@ class Expander {
     const auto stale = [](FederateDecl& federate) -> Duration& { return federate.ingress.stale_after; };
     set("stale_after", stale, as_period);
     set("delivery", &FederateDecl::delivery, as_duration);
+    set("peak_rate", &FederateDecl::peak_rate, as_rate);
+    const auto sags = [](const FederateDecl& port) {
+      return port.peak_rate != 0 && port.peak_rate < port.rate;
+    };
+    if (std::ranges::any_of(members(), sags))
+      section_.error("peak_rate", "it must be at least the port's rate");
     const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
     if (section_.has("driver") && std::ranges::any_of(members(), floats)) {
       section_.error("driver", "a driver runs beside its device, so its port needs a pin");

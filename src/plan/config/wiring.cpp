@@ -6,6 +6,7 @@
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
+#include "config/allowance.hpp"
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
 #include "config/ports.hpp"
@@ -54,7 +55,8 @@ class Wiring {
   }
 
   void subscribe(const Section& section) {
-    section.allow({"from"});
+    section.allow({"from", "when_full", "allowance"});
+    const Allowance allowance = read_allowance(section, federation_.retention);
     const auto outputs = section.require("from", [&](const Value& text) {
       const PortEnd from = resolve(text, Side::output);
       from.end.refuse_unknown_key();
@@ -65,8 +67,8 @@ class Wiring {
       std::vector<Subscriber> each;
       for (std::uint32_t member = 0; member < from.end.members.size(); ++member) {
         const FederateId sender = from.end.at(member);
-        each.push_back(
-            {section.name(), sender, from.port, claim_slot(sender, from.port, slot), section.location()});
+        each.push_back({section.name(), sender, from.port, claim_slot(sender, from.port, slot),
+                        section.location(), allowance, section.has("when_full")});
       }
       return each;
     });

@@ -72,6 +72,32 @@ void check_completeness(const Topology& topology, Findings& findings) {
   }
 }
 
+void check_allowances(const Topology& topology, Findings& findings) {
+  std::vector<FederateId> complete_ancestor(topology.size(), none);
+  std::vector<FederateId> queue;
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    if (topology.federate(id).complete) queue.push_back(complete_ancestor[id] = id);
+  }
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    for (const ConnectionId wire : topology.outgoing(queue[head])) {
+      const FederateId to = topology.connection(wire).to;
+      if (complete_ancestor[to] != none) continue;
+      complete_ancestor[to] = complete_ancestor[queue[head]];
+      queue.push_back(to);
+    }
+  }
+  const auto check = [&](const auto& reader, FederateId id) {
+    if (!reader.allowance.gaps || complete_ancestor[id] == none) return;
+    findings.error("when_full", reader.location, [&] {
+      return fmt::format(
+          R"({} cannot have when_full = "gap": it would lose results of {}, which is complete)", reader.name,
+          topology.federate(complete_ancestor[id]).name);
+    });
+  };
+  for (FederateId id = 0; id < topology.size(); ++id) check(topology.federate(id), id);
+  for (const Subscriber& subscriber : topology.federation.subscribers) check(subscriber, subscriber.from);
+}
+
 void mark_awaited_presence(Plan& plan) {
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(plan);
   for (ShardSpec& shard : plan.shards) {

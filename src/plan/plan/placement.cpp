@@ -8,6 +8,7 @@
 #include "plan/burdens.hpp"
 #include "plan/merger.hpp"
 #include "plan/pieces.hpp"
+#include "plan/ring.hpp"
 #include "plan/separation.hpp"
 #include "plan/threads.hpp"
 
@@ -154,11 +155,10 @@ Units regroup(const Units& units, std::span<const UnitId> bundle_of, std::span<c
   return merger.finish(units);
 }
 
-}  // namespace
-
-std::vector<WorkerAddress> place(const Topology& topology, const Units& units, const Cluster& cluster,
-                                 Findings& findings) {
-  const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
+/// Here a node goes by its place among the `leaders`, in the pins of `units` too.
+std::vector<WorkerAddress> place_on(std::span<const NodeId> leaders, const Topology& topology,
+                                    const Units& units, const Cluster& cluster, Findings& findings) {
+  const auto nodes = static_cast<std::uint32_t>(leaders.size());
   const std::vector<double> loads = units.loads();
   const double share = std::accumulate(loads.begin(), loads.end(), 0.0) / nodes;
   const double most_load = std::max(roomy_load, most_imbalance * share);
@@ -178,6 +178,7 @@ std::vector<WorkerAddress> place(const Topology& topology, const Units& units, c
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
   }
+  for (NodeId& node : node_of) node = leaders[node];
   std::vector<UnitId> bundle_of = units.of;
   for (UnitId& unit : bundle_of) unit = bundles.of[unit];
   bundles.of = std::move(bundle_of);
@@ -186,6 +187,21 @@ std::vector<WorkerAddress> place(const Topology& topology, const Units& units, c
   homes.reserve(topology.size());
   for (const UnitId bundle : bundles.of) homes.push_back(of_bundles[bundle]);
   return homes;
+}
+
+}  // namespace
+
+std::vector<WorkerAddress> place(const Topology& topology, Units units, const Cluster& cluster,
+                                 Findings& findings) {
+  std::vector<NodeId> pinned;
+  for (const Unit& unit : units.all) {
+    if (unit.pin != none) pinned.push_back(unit.pin);
+  }
+  const std::vector<NodeId> leaders = spread_leaders(cluster, pinned, cluster.nodes.size());
+  for (Unit& unit : units.all) {
+    if (unit.pin != none) unit.pin = std::ranges::lower_bound(leaders, unit.pin) - leaders.begin();
+  }
+  return place_on(leaders, topology, units, cluster, findings);
 }
 
 }  // namespace tw::plan

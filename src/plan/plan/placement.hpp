@@ -7,7 +7,7 @@ namespace tw::plan {
 
 /// For each federate, its node and the realtime worker there. Warns of `apart` groups that it could not
 /// separate.
-std::vector<WorkerAddress> place(const Topology& topology, const Units& units, const Cluster& cluster,
+std::vector<WorkerAddress> place(const Topology& topology, Units units, const Cluster& cluster,
                                  Findings& findings);
 
 }  // namespace tw::plan

@@ -260,6 +260,41 @@ TEST(Placement, LargeApartGroupIsSpreadEvenly) {
   for (const Summary::Node& node : summarize(sketch, sketch.plan(3)).nodes) EXPECT_EQ(node.federates, 3);
 }
 
+TEST(Placement, AThirdSiteHoldsEachShardsLastCopyAndLeadsNothing) {
+  Cluster cluster = Sketch::cluster_of(5);
+  cluster.nodes[0].leads = false;
+  cluster.nodes[1].rack = cluster.nodes[2].rack = "north";
+  cluster.nodes[3].rack = cluster.nodes[4].rack = "south";
+  Zones zones{100, 5};
+  zones.federates[zones.add("display", Sketch::ticker)].pin = 4;
+  const Plan plan = zones.plan(cluster);
+  EXPECT_EQ(node_of(plan, zones.federates.size() - 1), 4);
+  for (const ShardSpec& shard : plan.shards) {
+    EXPECT_EQ(shard.copies.at(2).node, 0);
+    EXPECT_TRUE(cluster.may_share_a_shard(shard.copies[0].node, shard.copies[1].node));
+  }
+  zones.federates.back().pin = 0;
+  EXPECT_THAT(make_plan(zones, cluster).problems.at(0).text, HasSubstr("node0, which has leads = false"));
+}
+
+TEST(Allowances, ReachTheirShardsAndGiveNoGapAfterACompleteFederate) {
+  Sketch sketch;
+  const FederateId ledger = sketch.add("ledger", Sketch::ticker);
+  const FederateId invoice = sketch.add("invoice", Sketch::relay);
+  const FederateId printer = sketch.add("printer", Sketch::relay);
+  sketch.connect(ledger, invoice);
+  sketch.connect(invoice, printer);
+  const Allowance allowance{.bytes = 1U << 20U, .gaps = true};
+  sketch.federates[printer].allowance = allowance;
+  sketch.subscribers.push_back({.name = "archive", .from = invoice, .allowance = allowance});
+  const Plan plan = sketch.plan(1);
+  EXPECT_EQ(spec_of(plan, printer).allowance, allowance);
+  EXPECT_EQ(shard_of(plan, invoice).subscribers.at(0).allowance, allowance);
+  sketch.federates[ledger].complete = true;
+  EXPECT_THAT(sketch.problems(1), testing::UnorderedElementsAre(HasSubstr("printer cannot have when_full"),
+                                                                HasSubstr("archive cannot have when_full")));
+}
+
 TEST(Placement, ContradictionsAreNamed) {
   Sketch sketch;
   sketch.add("f", Sketch::ticker, 2);

@@ -16,10 +16,16 @@ namespace tw::plan {
 namespace {
 
 void check_nodes(const Federation& federation, const Cluster& cluster, Findings& findings) {
-  if (cluster.nodes.empty()) findings.error("nodes", {}, [] { return "the cluster has no nodes"; });
+  if (std::ranges::none_of(cluster.nodes, &NodeSpec::leads))
+    findings.error("nodes", {},
+                   [&] { return cluster.nodes.empty() ? "the cluster has no nodes" : "no node may lead"; });
   for (const auto& federate : federation.federates) {
-    if (federate.pin == none || federate.pin < cluster.nodes.size()) continue;
+    const bool is_known = federate.pin < cluster.nodes.size();
+    if (federate.pin == none || (is_known && cluster.nodes[federate.pin].leads)) continue;
     findings.error("pin", federate.location, [&] {
+      if (is_known)
+        return fmt::format("{} is pinned to {}, which has leads = false", federate.name,
+                           cluster.nodes[federate.pin].name);
       return fmt::format("{} is pinned to node {}, but nodes count from 0 and the cluster has {}",
                          federate.name, federate.pin, cluster.nodes.size());
     });
@@ -47,13 +53,14 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const std::vector<std::uint32_t> ranks = rank_phases(topology, findings);
   const bool placeable = !findings.failed();
   check_completeness(topology, findings);
+  check_allowances(topology, findings);
   if (!placeable) return std::nullopt;
 
   const Loops loops = find_loops(topology);
   const Traffic traffic = estimate_traffic(topology);
   const std::vector<ShardLane> lanes = assign_lanes(topology);
   check_loads(topology, traffic, lanes, findings);
-  const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
+  const auto nodes = static_cast<std::uint32_t>(std::ranges::count(cluster.nodes, true, &NodeSpec::leads));
   Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
   if (homes.empty()) units.stakes = avoidable_stakes(topology, {topology, ranks}, units, lanes, cluster);
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "model/link_timing.hpp"
+#include "plan/ring.hpp"
 
 namespace tw::plan {
 namespace {
@@ -35,36 +36,12 @@ ShardKey key_of(const FederateDecl& federate, ShardLane lane, WorkerAddress home
           .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)};
 }
 
-/// The racks take turns, so that most neighbours are in different ones.
-std::vector<NodeId> ring_of(const Cluster& cluster) {
-  std::map<std::string, std::uint32_t> seen;
-  std::vector<std::uint32_t> turns;
-  std::vector<NodeId> ring;
-  for (const NodeSpec& node : cluster.nodes) {
-    ring.push_back(static_cast<NodeId>(ring.size()));
-    turns.push_back(node.rack.empty() ? 0 : seen[node.rack]++);
-  }
-  std::ranges::stable_sort(ring, {}, [&](NodeId node) { return turns[node]; });
-  return ring;
-}
-
-/// Copies go to the leader's two neighbours in that ring, which costs each node only two peers.
-/// `forward` says which of them comes first, and so is the first choice in a failover. Followers take
-/// the threads after the `leading` ones, as far as their node has any.
+/// The first follower is the first choice in a failover. Followers take the threads after the `leading` ones,
+/// as far as their node has any.
 std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster,
-                                     std::span<const NodeId> ring, bool forward, std::uint32_t leading) {
-  const std::size_t place = std::ranges::find(ring, key.node) - ring.begin();
-  const auto nearest = [&](std::size_t stride, NodeId taken) {
-    for (std::size_t steps = 1; steps < ring.size(); ++steps) {
-      const NodeId node = ring[(place + steps * stride) % ring.size()];
-      if (cluster.may_share_a_shard(node, key.node) && cluster.may_share_a_shard(node, taken)) return node;
-    }
-    return taken;  // There is room for no more copies.
-  };
-  const NodeId after = nearest(1, key.node);
-  const NodeId before = nearest(ring.size() - 1, after);
+                                     std::array<NodeId, 2> followers, std::uint32_t leading) {
   std::vector<WorkerAddress> copies;
-  for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
+  for (const NodeId node : {key.node, followers[0], followers[1]}) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
     const std::uint32_t skipped = copies.empty() ? 0 : leading;
     const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (skipped + key.worker - 1) % threads;
@@ -107,9 +84,11 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
 
   std::uint32_t leading = 0;
   for (const auto& [key, federates] : members) leading = std::max(leading, key.worker);
+  std::vector<bool> is_leader;
+  for (const NodeSpec& node : cluster.nodes) is_leader.push_back(node.leads);
 
   plan.placements.resize(topology.size());
-  const std::vector<NodeId> ring = ring_of(cluster);
+  const std::vector<std::array<NodeId, 2>> followers_of = choose_followers(cluster, is_leader);
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
   for (auto& [key, federates] : members) {
     const auto shard = static_cast<ShardId>(plan.shards.size());
@@ -121,10 +100,12 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     }
     const bool forward = forward_excess[key.node] <= 0;
     if (!key.pinned) forward_excess[key.node] += forward ? load : -load;
+    std::array<NodeId, 2> followers = followers_of[key.node];
+    if (!forward && cluster.nodes[followers[1]].leads) std::ranges::reverse(followers);
     plan.shards.push_back({.id = shard,
                            .realtime = key.lane == ShardLane::realtime,
                            .pinned = key.pinned,
-                           .copies = copies_of(key, cluster, ring, forward, leading),
+                           .copies = copies_of(key, cluster, followers, leading),
                            .federates = std::vector<FederateSpec>(federates.size()),
                            .retention = topology.federation.retention});
   }

@@ -54,7 +54,8 @@ class Wiring {
                      .indices_used = federate.indices_used,
                      .row = federate.row,
                      .input_widths = federate.input_widths,
-                     .seat = federate.seat};
+                     .seat = federate.seat,
+                     .allowance = federate.allowance};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {
       for (const FederateId id : plan_.budgets[budget].federates) {
@@ -97,7 +98,8 @@ class Wiring {
   void add_subscribers() {
     for (const Subscriber& subscriber : topology_.federation.subscribers) {
       plan_.shards[shard_id(subscriber.from)].subscribers.push_back(
-          {subscriber.name, own_channel(subscriber.from, subscriber.output, subscriber.output_slot)});
+          {subscriber.name, own_channel(subscriber.from, subscriber.output, subscriber.output_slot),
+           subscriber.allowance});
     }
   }
 

@@ -67,7 +67,11 @@ void Balance::move(Copy copy, NodeId node) {
 bool Balance::fits(Copy copy, NodeId node) const {
   const std::vector<NodeId>& nodes = homes_[copy.shard];
   for (std::uint32_t other = 0; other < nodes.size(); ++other) {
-    if (other != copy.number && !cluster_.may_share_a_shard(node, nodes[other])) return false;
+    if (other == copy.number) continue;
+    if (!cluster_.may_share_a_shard(node, nodes[other])) return false;
+    // Two of a shard's copies must be able to lead it.
+    if (!cluster_.nodes[node].leads && (copy.number == 0 || !cluster_.nodes[nodes[other]].leads))
+      return false;
   }
   return !cluster_.nodes[node].retired;
 }
@@ -87,7 +91,9 @@ void Balance::lead_where_least_crowded(ShardId shard) {
   for (Copy follower{shard, 1}; follower.number < homes_[shard].size(); ++follower.number) {
     const NodeId leader = home_of(lead);
     const NodeId other = home_of(follower);
-    if (cluster_.nodes[other].retired || crowding(lead, other) >= crowding(lead, leader)) continue;
+    if (cluster_.nodes[other].retired || !cluster_.nodes[other].leads ||
+        crowding(lead, other) >= crowding(lead, leader))
+      continue;
     move(lead, other);
     move(follower, leader);
   }
@@ -150,6 +156,9 @@ std::optional<ShardId> Balance::settle() {
   }
   employ_newcomers();
   for (const NodeId node : with_another_lead) relieve(node);
+  // Elections go by this order.
+  for (std::vector<NodeId>& homes : homes_)
+    std::ranges::stable_partition(homes, [this](NodeId node) { return cluster_.nodes[node].leads; });
   return std::nullopt;
 }
 

@@ -67,6 +67,7 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
           .call(&F::deadline, "deadline")
           .call(&F::command_period, "command period")
           .call(&F::complete, "complete")
+          .call(&F::allowance, "allowance")
           .leave_out(&F::name, &F::id, &F::type, &F::maxwait, &F::inputs, &F::outputs, &F::input_widths,
                      &F::budget, &F::latest_start, &F::seat)
           .leave_out(&F::rank, &F::second_phase_rank, &F::time_limit, &F::indices_used, &F::row);
@@ -150,7 +151,9 @@ void compare_federates(const Lineage& lineage, Purpose purpose, std::vector<Edit
 }
 
 void compare_subscribers(const Lineage& lineage, std::vector<Edit>& edits) {
-  static const auto fields = Fields<SubscriberSpec>{}.leave_out(&SubscriberSpec::channel);
+  static const auto fields = Fields<SubscriberSpec>{}
+                                 .call(&SubscriberSpec::allowance, "allowance")
+                                 .leave_out(&SubscriberSpec::channel);
   const auto subscribers_of = [](const Plan& plan) {
     std::map<std::string, std::pair<const SubscriberSpec*, std::set<std::string>>> all;
     for (const ShardSpec& shard : plan.shards) {
@@ -226,6 +229,7 @@ std::vector<Edit> compare(const Cluster& before, const Cluster& after) {
       Fields<NodeSpec>{}
           .call(&NodeSpec::threads, "threads")
           .call(&NodeSpec::rack, "rack")
+          .call(&NodeSpec::leads, "leads")
           .leave_out(&NodeSpec::host, &NodeSpec::port, &NodeSpec::web_port, &NodeSpec::retired);
   static const auto fields = Fields<Cluster>{}
                                  .call(&Cluster::copies, "copies")
