@@ -18,3 +18,14 @@ That also showed a third case, which needs no `apply`. An altered driver's last 
 A change refuses killed folders anyway, and a restore takes the same check. A backup does not say what its drivers ran, so there a driver counts as altered only if it differs from the confirmed module. Otherwise such a backup could not be restored at all.
 
 **Tests.** `CarriedSchedules.RefuseWhatCannotWaitForACommonTagThatIsAfterTheStop` and `CountAClientAsLateUntil...` set the tags themselves. `deployments.the_stop_of_an_apply_comes_no_earlier...` runs on real nodes. With one `apply` it passed without the fix, so it now chains eight, which puts the tag about 4 s ahead. With the fix, the first find's script had its change refused, and the second's billed 1,564 readings at 10.
+
+## A driver that tags ahead
+
+A model testing that fix from outside found what it had missed. One module had a stamped driver, a driver that booked 8 s ahead, and their ledger. The bookings put the first tag 8 s ahead, the other new driver began at once, and the old ledger billed 218 of its readings at 1 for 10.
+
+I had assumed that the clock has passed every reading by the time that a change is made. That holds only up to the time when the driver's shard sealed its last entry, which each export now gives. Past that time, a first tag is treated as a common tag is.
+
+The general rule is that no new driver may send a tag which a stage after it still gives to the earlier release. A driver with `tags = "client"` can do so without any race, since it may go on from its last tag, however old. In billing that is refused too.
+Raising its floor to the first tag was rejected: a driver that sends buffered readings again would have them refused, and lose them.
+
+The check now asks whether any stage really waits for the first tag, so a change in which everything begins at once passes. `CarriedSchedules.LetNoNewDriverSend...` has the cases. `apply --stop` finds these only after its stop, and then starts the earlier plan again.

@@ -151,6 +151,13 @@ class Yard {
     cluster->disconnect(client);
   }
 
+  void edit_saved(std::string_view name, const std::function<void(history::Snapshot&)>& edit) {
+    const Placement place = cluster->find(name);
+    for (change::SavedShard& copy : copies) {
+      if (copy.id == place.shard) edit(copy.federates.at(place.federate));
+    }
+  }
+
   history::Schedule& saved_schedule(change::SavedShard& copy, std::string_view name) const {
     return copy.federates.at(cluster->find(name).federate).schedule;
   }
@@ -234,24 +241,59 @@ TEST(CarriedSchedules, KeepACommonTagThatIsAfterTheStop) {
 }
 
 TEST(CarriedSchedules, RefuseWhatCannotWaitForACommonTagThatIsAfterTheStop) {
-  const auto obstacles = [](Duration ahead, change::From from, bool alters_driver) {
+  const std::string newcomer = R"([federate.audit]
+                                  type = "Stage"
+                                  [[connect]]
+                                  from = "invoice"
+                                  to = "audit")";
+  const auto obstacles = [&](Duration ahead, change::From from, bool alters_driver) {
     Yard yard{"", "driver = 'Scanner', pin = 0"};
     yard.from = from;
     yard.stop();
     std::ranges::find(yard.modules.confirmed, "Scanner", &TypeCode::type)->code = alters_driver ? 1 : 3;
     if (from == change::From::stop)
       yard.modules.on_devices[yard.cluster->plan().cluster.nodes[0].name] = yard.modules.confirmed;
-    yard.modules.is_at_hand = [=](CodeId module) { return alters_driver || module != 1; };
     for (change::SavedShard& copy : yard.copies)
       copy.tables.edition.last_common_tag = yard.stopped_at + ahead;
-    return yard.carry({3}).review.obstacles;
+    return yard.carry({3, 5, alters_driver ? "" : newcomer}).review.obstacles;
   };
   for (const change::From from : {change::From::stop, change::From::backup}) {
     EXPECT_THAT(obstacles(500ms, from, true), ElementsAre(HasSubstr("truck cannot wait for that tag")));
-    EXPECT_THAT(obstacles(500ms, from, false), ElementsAre(HasSubstr("ledger cannot wait for that tag")));
+    EXPECT_THAT(obstacles(500ms, from, false), ElementsAre(HasSubstr("audit cannot wait for that tag")));
     EXPECT_THAT(obstacles(0ms, from, true), IsEmpty());
     EXPECT_THAT(obstacles(0ms, from, false), IsEmpty());
   }
+}
+
+TEST(CarriedSchedules, LetNoNewDriverSendATagThatItsLedgerStillBillsByTheEarlierRelease) {
+  const auto obstacles = [](const std::string& truck, Duration booked, Duration promised = {}) {
+    const std::string bookings = R"([ingress.bookings]
+                                    driver = "Scanner"
+                                    tags = "client"
+                                    pin = 0
+                                    [federate.diary]
+                                    type = "Stage"
+                                    [[connect]]
+                                    from = "bookings"
+                                    to = "diary")";
+    Yard yard{bookings, "driver = 'Scanner', pin = 0" + truck};
+    yard.stop();
+    const Tag last{yard.stopped_at + booked};
+    yard.edit_saved("diary", [&](history::Snapshot& saved) {
+      change::queue_of(saved, 0).push_back({last, to_bytes(std::string{"A"})});
+    });
+    yard.edit_saved("bookings", [&](history::Snapshot& saved) { saved.floor = last.next(); });
+    if (!truck.empty())
+      yard.edit_saved("truck", [&](history::Snapshot& saved) { saved.floor = {yard.stopped_at + promised}; });
+    for (change::SavedShard& copy : yard.copies) copy.last_sealed = yard.stopped_at + 50ms;
+    return yard.carry({3, 5, bookings}).review.obstacles;
+  };
+  EXPECT_THAT(obstacles("", 8s), ElementsAre(HasSubstr("truck cannot wait for that tag")));
+  EXPECT_THAT(obstacles("", 40ms), IsEmpty());
+  const std::string own_tags = ", tags = 'client'";
+  EXPECT_THAT(obstacles(own_tags, 40ms, 30ms), ElementsAre(HasSubstr("the new driver of truck may send")));
+  EXPECT_THAT(obstacles(own_tags, 40ms, -100ms), ElementsAre(HasSubstr("the new driver of truck may send")));
+  EXPECT_THAT(obstacles(own_tags, 8s, 9s), IsEmpty());
 }
 
 TEST(CarriedSchedules, CountAClientAsLateUntilItIsPastTheLastReadingOfAnAlteredDriver) {
@@ -266,20 +308,14 @@ TEST(CarriedSchedules, CountAClientAsLateUntilItIsPastTheLastReadingOfAnAlteredD
   const auto obstacles = [&](Duration promised, bool has_sent) {
     Yard yard{scale};
     yard.stop();
-    const auto edit = [&](std::string_view name, const auto& action) {
-      const Placement place = yard.cluster->find(name);
-      for (change::SavedShard& copy : yard.copies) {
-        if (copy.id == place.shard) action(copy.federates.at(place.federate));
-      }
-    };
     const auto queue = [&](std::string_view name, Duration after) {
-      edit(name, [&](history::Snapshot& saved) {
+      yard.edit_saved(name, [&](history::Snapshot& saved) {
         change::queue_of(saved, 0).push_back({Tag{yard.stopped_at + after}, to_bytes(std::string{"A"})});
       });
     };
     queue("weights", 40ms);
     if (has_sent) queue("ledger", 20ms);
-    edit("truck", [&](history::Snapshot& saved) { saved.floor = {yard.stopped_at + promised}; });
+    yard.edit_saved("truck", [&](history::Snapshot& saved) { saved.floor = {yard.stopped_at + promised}; });
     yard.modules.is_at_hand = [](CodeId module) { return module != 1; };
     return yard.carry({3, 5, scale}).review.obstacles;
   };

@@ -213,27 +213,28 @@ class EarlierWork {
     }
   }
 
-  /// What has no earlier binding would work with the others' until `from`. No promise of a client rules that
-  /// out, since timers and stamped ports go on whenever the nodes start.
-  void refuse_head_start(Time from) const {
-    // A backup does not say what its drivers ran, and must open with the files of its time.
-    const auto had = [this](FederateId was) {
-      return crossing_.review.restores ? module_of(modules_.confirmed, before_.type(was).name)
-                                       : module_of_driver(crossing_, modules_, was);
-    };
+  /// Call after `give_schedules`. What has no earlier binding would work with the others' until `from`. The
+  /// nodes may be back at any time from `earliest` on, and timers and stamped ports then go on.
+  void refuse_head_start(Time earliest, Time from) const {
+    const bool is_gap_open =
+        from > earliest &&
+        find_waiter(std::views::iota(FederateId{0}, FederateId(stages_.size())), earliest) != none;
     for (FederateId is = 0; is < stages_.size(); ++is) {
-      const bool begins_at_once = crossing_.lineage.predecessor(is) == none ||
-                                  is_altered_driver(crossing_, modules_, is, had) ||
-                                  (stages_[is].gets_the_new && !is_named(is));
-      if (!begins_at_once) continue;
-      crossing_.review.obstacles.push_back(fmt::format(
-          "the last release begins at {}, which is after the {}. {} cannot wait for that tag, so it would "
-          "work "
-          "with the release before. {}",
-          to_text(from), crossing_.review.restores ? "backup's tag" : "stop", after_.federate(is).name,
-          crossing_.review.restores ? "Restore it with the files of that time"
-                                    : "Start the nodes without this change, and stop them after that tag"));
-      return;
+      const bool is_new_driver =
+          is_altered_driver(crossing_, modules_, is, [this](FederateId was) { return had(was); });
+      if (is_new_driver && after_.federate(is).ingress.client_tags) {
+        if (refuse_early_tags(is, from, is_gap_open)) return;
+      } else if (is_gap_open && (is_new_driver || crossing_.lineage.predecessor(is) == none ||
+                                 (stages_[is].gets_the_new && !is_named(is)))) {
+        crossing_.review.obstacles.push_back(fmt::format(
+            "the new release begins at {}, after the last common tag and the tags that altered drivers have "
+            "used. "
+            "{} cannot wait for that tag, so it would work with the release before. {}",
+            to_text(from), after_.federate(is).name,
+            crossing_.review.restores ? "Restore it with the files of that time"
+                                      : "Stop after that tag, or change a driver that tags ahead by itself"));
+        return;
+      }
     }
   }
 
@@ -259,6 +260,43 @@ class EarlierWork {
   }
 
  private:
+  /// A backup does not say what its drivers ran, and must open with the files of its time.
+  [[nodiscard]] CodeId had(FederateId driver) const {
+    return crossing_.review.restores ? module_of(modules_.confirmed, before_.type(driver).name)
+                                     : module_of_driver(crossing_, modules_, driver);
+  }
+
+  /// One that keeps an earlier binding at that time, or `none`.
+  [[nodiscard]] FederateId find_waiter(const auto& among, Time time) const {
+    const auto found = std::ranges::find_if(among, [&](FederateId is) {
+      const std::vector<history::Span>& spans = crossing_.heir(is).schedule.spans;
+      return !spans.empty() && spans.back().from > time;
+    });
+    return found == std::ranges::end(among) ? none : *found;
+  }
+
+  /// A driver that gives its own tags may go on from its last one, whenever it starts. Outside billing, those
+  /// that the clock has passed are late in any case.
+  [[nodiscard]] bool refuse_early_tags(FederateId driver, Time from, bool is_gap_open) const {
+    history::Snapshot& port = crossing_.heir(driver);
+    if (port.floor.microstep > 0 && port.floor.time + Duration{1} == from) port.floor = {from};
+    if (port.ended || port.floor.time >= from || (complete_readers_[driver] == nullptr && !is_gap_open))
+      return false;
+    const std::vector<bool> is_fed = after_.descendants({driver});
+    std::vector<FederateId> fed;
+    for (FederateId is = 0; is < is_fed.size(); ++is) {
+      if (is_fed[is]) fed.push_back(is);
+    }
+    const FederateId stage = find_waiter(fed, port.floor.time);
+    if (stage == none) return false;
+    crossing_.review.obstacles.push_back(
+        fmt::format("the new driver of {} may send tags from {} on, and {} keeps its earlier code and params "
+                    "until {}. {}",
+                    after_.federate(driver).name, to_text(port.floor), old_name(stage), to_text(from),
+                    way_out(stage, "Change that driver apart from that stage")));
+    return true;
+  }
+
   void find_reach() {
     std::vector<FederateId> complete;
     for (FederateId id = 0; id < after_.size(); ++id) {
@@ -460,15 +498,23 @@ void carry_schedules(const Crossing& crossing, const Modules& modules, const std
     crossing.review.needed_ports.merge(
         EarlierWork{crossing, modules, named, find_tagging_ports(crossing)}.find_ports_in_the_way());
   const std::map<FederateId, Time> last_readings = find_readings_after_stop(crossing, modules);
-  Time earliest = crossing.still.stop.time + Duration{1};
-  for (const auto& [driver, last] : last_readings) earliest = std::max(earliest, last + Duration{1});
-  const Time from = std::max(earliest, last_common_tag(crossing));  // All new bindings begin at one tag.
+  Time earliest = crossing.still.stop.time + Duration{1};     // The clock has passed all that is before this.
+  Time from = std::max(earliest, last_common_tag(crossing));  // All new bindings begin at one tag.
+  for (const auto& [driver, last] : last_readings) {
+    const FederateId was = crossing.lineage.predecessor(driver);
+    const Time clock = crossing.before.federate(was).ingress.client_tags
+                           ? crossing.still.shards[crossing.before.shard(was).id].last_sealed
+                           : last;
+    earliest = std::max(earliest, std::min(last, clock) + Duration{1});
+    from = std::max(from, last + Duration{1});
+  }
   std::vector<FederateId> late_ports = find_late_ports(crossing, from);
   std::ranges::copy(last_readings | std::views::keys, std::back_inserter(late_ports));
   const EarlierWork work{crossing, modules, named, std::move(late_ports)};
-  if (from > earliest && crossing.still.stop != no_stop_yet) work.refuse_head_start(from);
   work.refuse_repricing();
   work.give_schedules(from);
+  if (crossing.still.stop != no_stop_yet && crossing.review.obstacles.empty())
+    work.refuse_head_start(earliest, from);
 }
 
 }  // namespace tw::change

@@ -112,6 +112,7 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
   order::State& state = replayer.state();
   order::save_tables(state, saved.tables);
   replayer.tables().save(saved.tables);
+  saved.last_sealed = replayer.last_sealed();
   // Before format 3 no log said that a stop took place. But even an idle shard logs something every 10 s.
   constexpr Duration longest_silence = std::chrono::seconds{12};
   if (saved.tables.stops.number == 0 && state.stop > Tag{later_by(replayer.last_sealed(), longest_silence)})

@@ -66,9 +66,11 @@ struct SavedShard {
   std::vector<replication::EntryStamp> stamps{};  // Of its last entries.
   Places places{};
   NodeId node = none;  // That it was read on.
+  Time last_sealed{};  // By its leader's clock. Exports from before format 6 do not say.
 
   static constexpr std::size_t format_2_fields = 11;
   static constexpr std::size_t format_3_fields = 18;
+  static constexpr std::size_t format_5_fields = 22;
 };
 
 /// Gives the code that ran, on the word of an operator, if there is one. It is asked only if a federate has
