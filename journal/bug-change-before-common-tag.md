@@ -29,3 +29,5 @@ The general rule is that no new driver may send a tag which a stage after it sti
 Raising its floor to the first tag was rejected: a driver that sends buffered readings again would have them refused, and lose them.
 
 The check now asks whether any stage really waits for the first tag, so a change in which everything begins at once passes. `CarriedSchedules.LetNoNewDriverSend...` has the cases. `apply --stop` finds these only after its stop, and then starts the earlier plan again.
+
+**Cost.** The find's control is now refused too. There a driver that tags by its own clock is a few milliseconds behind a stamped one when the nodes exit, and its ledger is altered with it. Such a module must be split, or the ledger named in `--apply-to-backlog`. A first tag for each connected part of the federation would pass that case, though not two such drivers of one ledger. It was not built.
