@@ -44,7 +44,12 @@ So the migration now says only what the node was started with, and the translato
 
 **What it costs.** If the only copy with the last old term dies between sending it and taking over, the shard waits for that node, or for a restart of another.
 
-**What is left, by reading.** A `change` or `restore` straight from old folders or backups, with no start in between, has no node to ask. It still gives a sink's backlog the applied module, unless a federate's module has that sink.
+A tester then showed two narrower cases, which the archive now has too.
+
+- **A pinned sink's node missed a start** (4). No other copy can bind that sink, and its log has nothing of the absence. No rule on one folder can work, and a refusal would have met every upgrade with a rebuilt module. So before it takes over, the node asks the nearest nodes for their first modules. One that its folder has never held came by a later start.
+- **A change straight from the stopped folders** gave the backlog the applied module (8). Its replay now gets the modules of each folder's last start, so the translator's rule decides there too.
+
+**What is left, by reading.** Exports and backups that 0.4.0 wrote do not say what a node was started with, so a sink's backlog in them gets the applied module unless a federate's module has that sink. And a pinned sink whose node missed an `apply` and then a start as well takes the applied module when its shard hears of it.
 
 ## Changes and backups
 

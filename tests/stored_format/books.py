@@ -17,8 +17,9 @@ from rig import TAGWARDEN, eventually
 FEDERATION = """
 module = ["ledger.py", "printer.py"]
 ingress.gate = {}
-federate = { ledger = { type = "Ledger", complete = true }, printer.type = "Printer" }
 connect = [{ from = "gate.out", to = "ledger.move" }, { from = "ledger.out", to = "printer.move" }]
+federate.ledger = { type = "Ledger", complete = true }
+federate.printer.type = "Printer"
 """
 LEDGER = """from dataclasses import dataclass
 import tagwarden as tw
@@ -36,36 +37,41 @@ class Ledger(tw.Federate):
     def bill(self, move: int) -> None:
         self.out.set(move * {})
 """
-PRINTER = """import tagwarden as tw
+PRINTER = """import os
+import tagwarden as tw
 
 class Printer(tw.Sink):
     move = tw.Input(int)
 
     @tw.on(move)
     def put(self, move: tw.Delivery[int]) -> None:
+        assert not os.path.exists("jammed")
         with open("printed.txt", "a") as file:
             print(move.value * {}, file=file)
 """
-CASES = ("started-after-apply", "missed-apply", "missed-start")
+CASES = ("started-after-apply", "missed-apply", "missed-start", "pinned-missed-start")
 
 
 class Books(Harbour):
+    is_pinned = False
+
     def write_release(self, factor):
         (self.folder / "ledger.py").write_text(LEDGER.format(12 // factor))
         (self.folder / "printer.py").write_text(PRINTER.format(factor))
-        (self.folder / "federation.toml").write_text(FEDERATION)
+        (self.folder / "federation.toml").write_text(FEDERATION + 'federate.printer.pin = 2' * self.is_pinned)
 
     def sinks_leader(self):
         said = self.ask("status", "--json", code=None).stdout
         return json.loads(said)["shards"][-1].get("leader") if said else None
 
-    def bill(self):
-        printed = self.folder / "printed.txt"
-        printed.write_text("")
+    def move(self):
         subprocess.run([TAGWARDEN, "publish", "gate", PATIENTLY, "--cluster", self.cluster], input=b"1\n",
                        check=True)
-        eventually("a bill", lambda: printed.read_text().endswith("\n"))
-        return int(printed.read_text().split()[-1])
+
+    def assert_bills_12(self, count):
+        printed = self.folder / "printed.txt"
+        eventually("the bills", lambda: printed.exists() and printed.read_text().count("\n") >= count)
+        self.assertEqual(set(printed.read_text().split()), {"12"})
 
 
 class Writer(Books):
@@ -74,34 +80,51 @@ class Writer(Books):
         self.ask("apply", "federation.toml", "--trial=0s")
         time.sleep(2)
 
+    def restart(self, running):
+        if not self.is_pinned:  # Otherwise the stop would wait for the sink.
+            self.stop_in_the_past(running)
+        for node in running:
+            self.kill(node)
+            self.run_node(node)
+            time.sleep(4)
+
+    def leave(self, case):
+        self.is_pinned = "pinned" in case
+        self.write_release(1)
+        self.write_cluster(3, web=False)
+        self.ask("init", "federation.toml", "--data", self.data, "--start-in=1s")
+        self.run_nodes()
+        running = [0, 1, 2]
+        (self.folder / "planned-leader").write_text(planned := self.sinks_leader())
+        if "missed" in case:
+            running.remove(int(planned[-1]))
+            self.kill(int(planned[-1]))
+            eventually("the vacancy", lambda: "vacant" in self.ask("status", code=None).stdout)
+            time.sleep(4)
+        if "apply" in case:
+            self.apply(2)
+        self.write_release(3 if "start" in case else 1)
+        if "start" in case:
+            self.restart(running)
+        self.move()
+        if self.is_pinned:
+            return
+        self.assert_bills_12(1)
+        (self.folder / "last-leader").write_text(self.sinks_leader())
+        (self.folder / "jammed").touch()
+        self.move()
+        time.sleep(1)
+        subprocess.run([TAGWARDEN, "stop", "--timeout=4s", "--cluster", self.cluster], env={})
+
     def write(self, kept):
+        """Each case leaves one bill to be printed."""
         self.setUp()
         try:
-            self.write_release(1)
-            self.write_cluster(3, web=False)
-            self.ask("init", "federation.toml", "--data", self.data, "--start-in=1s")
-            self.run_nodes()
-            running = [0, 1, 2]
-            (self.folder / "planned-leader").write_text(planned := self.sinks_leader())
-            if kept.name != "started-after-apply":
-                running.remove(int(planned[-1]))
-                self.kill(int(planned[-1]))
-                eventually("the vacancy", lambda: "vacant" in self.ask("status", code=None).stdout)
-            if kept.name != "missed-start":
-                self.apply(2)
-            if kept.name == "missed-apply":
-                self.write_release(1)
-            else:
-                self.write_release(3)
-                self.stop_in_the_past(running)
-                for node in running:
-                    self.run_node(node)
-                eventually("a leader", self.sinks_leader)
-                time.sleep(2)
-            self.assertEqual(self.bill(), 12)
-            (self.folder / "last-leader").write_text(self.sinks_leader())
-            self.stop_in_the_past(running)
-            shutil.copytree(self.folder, kept, ignore=shutil.ignore_patterns("tmp*", "__pycache__"))
+            self.leave(kept.name)
+            for node in self.nodes:
+                self.kill(node)
+            shutil.copytree(self.folder, kept,
+                            ignore=shutil.ignore_patterns("tmp*", "__pycache__", "jammed", "printed.txt"))
         finally:
             self.doCleanups()
 

@@ -21,7 +21,8 @@ class BooksTest(Books):
         self.run_nodes()
         planned = (self.folder / "planned-leader").read_text()
         eventually("the planned leader", lambda: self.sinks_leader() == planned)
-        self.assertEqual(self.bill(), 12)
+        self.move()
+        self.assert_bills_12(2)
 
     def test_a_start_had_brought_newer_code_than_the_last_apply(self):
         self.unpack("started-after-apply")
@@ -39,6 +40,18 @@ class BooksTest(Books):
     def test_its_node_missed_a_start_with_newer_code(self):
         self.unpack("missed-start")
         self.assert_bills_by_one_release()
+
+    def test_the_node_that_it_is_pinned_to_missed_a_start_with_newer_code(self):
+        self.unpack("pinned-missed-start")
+        self.assert_bills_by_one_release()
+
+    def test_a_change_comes_straight_from_the_stopped_folders(self):
+        self.unpack("started-after-apply")
+        self.write_release(4)
+        self.ask("change", "federation.toml", "--data", self.data)
+        self.run_nodes()
+        self.move()
+        self.assert_bills_12(2)
 
     def test_a_node_has_lost_the_applied_module(self):
         self.unpack("missed-apply")

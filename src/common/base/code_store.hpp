@@ -23,6 +23,9 @@ class CodeStore {
 
   /// What a federate of that type is bound to, if its log names no module for it.
   [[nodiscard]] virtual CodeId first(std::string_view type) const = 0;
+  /// Whether `first` allows for starts that the node missed before format 6. The first call begins to ask its
+  /// peers, and callers ask again.
+  virtual bool has_heard_of_missed_starts() { return true; }
   /// What the node has opened the devices and drivers of that type with.
   [[nodiscard]] virtual CodeId device(std::string_view type) const { return first(type); }
   /// The first call for a module begins to load it. Callers ask again until it is ready.

@@ -24,6 +24,7 @@ CodeReceiver::CodeReceiver(Setup& setup)
         ::pthread_setname_np(::pthread_self(), "code");
         while (os::rest(std::chrono::milliseconds{200}, stop)) {
           try {
+            if (code_.awaits_peers_lists()) ask_for_lists();
             for (const std::vector<CodeDigest>& digests : code_.lacking()) fetch(digests);
           } catch (const std::exception& error) {
             spdlog::debug("its modules cannot be read: {}", error.what());
@@ -57,6 +58,33 @@ void CodeReceiver::move_devices(std::span<const TypeCode> modules) {
     list.add(*digest);
   }
   if (list != before) folder::store_module_list(folder, list);
+}
+
+// It goes on once it knows the lists of most of the nearest nodes.
+void CodeReceiver::ask_for_lists() {
+  constexpr std::size_t most_nodes = 5;
+  std::vector<NodeSpec> nodes = setup_.station.nodes.get()->cluster().nodes;
+  std::ranges::rotate(nodes, nodes.begin() + setup_.station.node);
+  std::erase_if(nodes, [](const NodeSpec& node) { return node.retired; });
+  nodes.resize(std::min(nodes.size(), most_nodes));
+  std::vector<folder::ModuleList> lists;
+  for (const NodeSpec& peer : nodes) {
+    try {
+      client::NodeCall call{{peer.host, peer.port}, setup_.station.credentials, std::chrono::seconds{2}};
+      if (const auto list = call.download(protocol::module_list_download_of(setup_.station.plan)))
+        lists.push_back(from_bytes<folder::ModuleList>(*list));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("{} cannot be asked for its list of modules: {}", peer.name, error.what());
+    }
+  }
+  if (2 * lists.size() <= nodes.size()) return;
+  std::set<std::string> sinks;
+  for (const ShardSpec& shard : setup_.shards) {
+    for (const abi::TypeInfo& type : shard.types) {
+      if (shard.pinned && type.kind == abi::Kind::sink) sinks.insert(type.name);
+    }
+  }
+  code_.take_peers_lists(lists, sinks);
 }
 
 // Each call asks the next node.

@@ -22,6 +22,7 @@ class CodeReceiver {
 
  private:
   void fetch(std::span<const CodeDigest> digests);
+  void ask_for_lists();
 
   Setup& setup_;
   NodeCode& code_ = *setup_.codes;

@@ -1,7 +1,7 @@
 #include "node/last_used.hpp"
 
+#include "change/carried_modules.hpp"
 #include "change/node_folder.hpp"
-#include "folder/files.hpp"
 #include "module/load.hpp"
 #include "node/logging.hpp"
 
@@ -36,19 +36,8 @@ abi::Catalog logged_types(const folder::FolderView& folder) {
   return types_of(folder, codes);
 }
 
-// Each start renewed the times of its modules. So did an `apply`, whose code the log names if it was
-// confirmed.
 abi::Catalog types_last_started_with(const folder::FolderView& folder) {
-  const auto used_at = [&](CodeId code) { return last_write_time(folder::module_path(folder.path(), code)); };
-  const auto is_applied = [&](CodeId code) {
-    return exists(folder.path() / folder::offered_directory / folder::bundle_name(code));
-  };
-  std::vector<CodeId> codes = folder::stored_codes(folder.path());
-  std::erase_if(
-      codes, [&](CodeId code) { return used_at(code) < last_write_time(folder.path() / folder::plan_file); });
-  std::ranges::sort(codes, std::greater{}, used_at);
-  std::ranges::stable_partition(codes, std::logical_not{}, is_applied);
-  return types_of(folder, codes);
+  return types_of(folder, change::modules_last_started_with(folder));
 }
 
 }  // namespace tw::node

@@ -28,6 +28,30 @@ NodeCode::NodeCode(std::filesystem::path folder, folder::ModuleList list, StandI
   loader_ = std::jthread{std::bind_front(&NodeCode::load_those_asked_for, this)};
 }
 
+CodeId NodeCode::first(std::string_view type) const {
+  const CodeId missed = lists_heard_ ? module_of(missed_, type) : unknown_code;
+  return missed != unknown_code ? missed : module_of(list_.first, type);
+}
+
+bool NodeCode::has_heard_of_missed_starts() {
+  lists_wanted_ = true;
+  return lists_heard_;
+}
+
+void NodeCode::take_peers_lists(std::span<const folder::ModuleList> lists,
+                                const std::set<std::string>& sinks) {
+  for (const std::string& type : sinks) {
+    for (const folder::ModuleList& list : lists) {
+      const CodeDigest* its = list.digest_of(module_of(list.first, type));
+      if (its == nullptr || list_.digest_of(its->code) != nullptr) continue;
+      expect(*its);
+      missed_.push_back({type, its->code});
+      break;
+    }
+  }
+  lists_heard_ = true;
+}
+
 CodeStore::Found NodeCode::find(CodeId module) {
   if (module == unknown_code) return {};
   const std::lock_guard lock{mutex_};

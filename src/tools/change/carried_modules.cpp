@@ -5,6 +5,7 @@
 #include "base/scratch_directory.hpp"
 #include "change/stored_code.hpp"
 #include "config/load.hpp"
+#include "folder/files.hpp"
 #include "folder/older_modules.hpp"
 #include "module/load.hpp"
 
@@ -37,6 +38,13 @@ void complete_python(const fs::path& folder, const fs::path& federation, const P
   std::ranges::for_each(folder::complete_older_modules(folder, present), progress);
 }
 
+void bind_unbound(history::Snapshot& sink, CodeId module) {
+  for (history::Rebind& span : sink.schedule.as_rebinds(sink.federate)) {
+    if (span.binding.module == unknown_code) span.binding.module = module;
+    sink.schedule.apply(span);
+  }
+}
+
 /// No earlier log names a sink's module. It must not take the new file's while its senders keep their own.
 void name_sinks(const Plan& plan, Export& saved, std::span<const CodeId> latest, StoredCode& code) {
   for (SavedShard& copy : saved.shards) {
@@ -50,10 +58,7 @@ void name_sinks(const Plan& plan, Export& saved, std::span<const CodeId> latest,
         return catalog != nullptr && catalog->find(type.name) != nullptr;
       });
       if (module == latest.end()) continue;
-      for (history::Rebind& span : sink.schedule.as_rebinds(sink.federate)) {
-        if (span.binding.module == unknown_code) span.binding.module = *module;
-        sink.schedule.apply(span);
-      }
+      bind_unbound(sink, *module);
     }
   }
 }
@@ -74,6 +79,43 @@ std::vector<CodeId> latest_modules(std::span<const Export> exports) {
     for (const TypeCode& applied : copy.tables.settings.shared->modules) add(applied.code);
   }
   return modules;
+}
+
+// Each start renewed the times of its modules. So did an `apply`, whose code the log names if it was
+// confirmed.
+std::vector<CodeId> modules_last_started_with(const folder::FolderView& folder) {
+  const auto used_at = [&](CodeId code) { return last_write_time(folder::module_path(folder.path(), code)); };
+  const auto is_applied = [&](CodeId code) {
+    return exists(folder.path() / folder::offered_directory / folder::bundle_name(code));
+  };
+  std::vector<CodeId> codes = folder::stored_codes(folder.path());
+  std::erase_if(
+      codes, [&](CodeId code) { return used_at(code) < last_write_time(folder.path() / folder::plan_file); });
+  std::ranges::sort(codes, std::greater{}, used_at);
+  std::ranges::stable_partition(codes, std::logical_not{}, is_applied);
+  return codes;
+}
+
+CodeId StartedCode::first(std::string_view type) const {
+  const auto found = std::ranges::find_if(started_, [&](CodeId each) {
+    const abi::Catalog* catalog = all_.find(each).catalog;
+    return catalog != nullptr && catalog->find(type) != nullptr;
+  });
+  return found == started_.end() ? unknown_code : *found;
+}
+
+StartedCode::StartedCode(const folder::FolderView& folder, CodeStore& all) : all_(all) {
+  if (!folder::load_module_list(folder.path())) started_ = modules_last_started_with(folder);
+}
+
+void StartedCode::bind_sinks(const ShardSpec& shard, SavedShard& copy) const {
+  if (!copy.tables.settings.shared) return;
+  for (history::Snapshot& sink : copy.federates) {
+    const abi::TypeInfo& type = shard.types[shard.federates.at(sink.federate).type];
+    if (type.kind == abi::Kind::sink &&
+        module_of(copy.tables.settings.shared->modules, type.name) != unknown_code)
+      bind_unbound(sink, first(type.name));
+  }
 }
 
 void export_modules(const folder::FolderView& folder, Export& saved) {

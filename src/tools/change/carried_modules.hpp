@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/code_store.hpp"
 #include "change/files.hpp"
 
 namespace tw::change {
@@ -11,6 +12,27 @@ namespace tw::change {
 /// Those of the federates' last spans, and then those that `apply` has confirmed. Before format 6, a start
 /// may have brought the former since.
 std::vector<CodeId> latest_modules(std::span<const Export> exports);
+
+/// Of a folder from before format 6: those that its node was started with in this generation, the latest
+/// first.
+std::vector<CodeId> modules_last_started_with(const folder::FolderView& folder);
+
+/// For the replay of one folder. If that is from before format 6, its first modules are those of its last
+/// start.
+class StartedCode final : public CodeStore {
+ public:
+  StartedCode(const folder::FolderView& folder, CodeStore& all);
+
+  [[nodiscard]] CodeId first(std::string_view type) const override;
+  Found find(CodeId module) override { return all_.find(module); }
+
+  /// Gives the first module to each sink for which the replay has passed over the applied one.
+  void bind_sinks(const ShardSpec& shard, SavedShard& copy) const;
+
+ private:
+  CodeStore& all_;
+  std::vector<CodeId> started_;
+};
 
 /// Adds the folder's first modules, and each module that the schedules in `saved` name.
 void export_modules(const folder::FolderView& folder, Export& saved);

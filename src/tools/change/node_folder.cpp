@@ -194,6 +194,8 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
   const std::vector<ShardSpec> shards = folder.load_node_plan().shards;
   const Time read_after = running ? latest_seal(folder, shards) : Time{};
+  std::optional<StartedCode> started;
+  if (kept != nullptr) kept = &started.emplace(folder, *kept);
   for (const ShardSpec& shard : shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
     const auto read = [&]() -> SavedShard {
@@ -201,6 +203,7 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
         storage::LogReader log = folder.read_log(shard.id);
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
+        if (started && !running) started->bind_sinks(shard, copy);
         if (running) drop_work_in_hand(copy, read_after);
         add_evidence(copy, folder.node(), folder.copy_of(shard), folder.read_log(shard.id));
         return copy;

@@ -38,6 +38,11 @@ bool Rebuilder::replay_through(Index last, Duration portion) {
 
 bool Rebuilder::prepare_to_lead() {
   if (replay_through(log_.last())) return true;
+  // A pinned shard's log shows no start that its node has missed, and no other can bind its sinks.
+  if (spec_.pinned && has_old_sinks() && codes_ != nullptr && !codes_->has_heard_of_missed_starts()) {
+    awaits_load_ = true;
+    return false;
+  }
   return next() > log_.last() && !lacking_code() && start_portion(loaded_, portion_time, true);
 }
 
@@ -93,9 +98,11 @@ std::optional<CodeId> Rebuilder::lacking_code() const {
 }
 
 bool Rebuilder::has_missed_sinks_modules() const {
-  if (!replayer_ || !replayer_->is_amid_old_entries() || replayer_->last_term() <= term_at_start_ ||
-      spec_.pinned)
-    return false;
+  return has_old_sinks() && !spec_.pinned && replayer_->last_term() > term_at_start_;
+}
+
+bool Rebuilder::has_old_sinks() const {
+  if (!replayer_ || !replayer_->is_amid_old_entries()) return false;
   return std::ranges::any_of(spec_.federates, [this](const FederateSpec& federate) {
     return spec_.types[federate.type].kind == abi::Kind::sink && order::has_schedule(spec_, federate);
   });

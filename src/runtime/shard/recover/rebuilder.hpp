@@ -70,6 +70,7 @@ class Rebuilder {
 
  private:
   [[nodiscard]] bool fits_log() const;
+  [[nodiscard]] bool has_old_sinks() const;
   bool begin();
   bool replay_portion(Index last, Duration portion);
   /// Goes on from the federate `next`. Returns as `replay_through`.
