@@ -18,8 +18,8 @@ constexpr double many_ticks = 3;
 constexpr Duration length_per_tag = 125us;
 /// Work with no slack may still wait this long after the last entry. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
-/// A tick's parcels come one by one, and each would make an entry.
-constexpr Duration gathering_per_link = 250us;
+/// A shard earns one hurried entry in each longest cycle, and can save up this many.
+constexpr int most_saved_haste = 8;
 
 /// Each of its rounds would wait for a cycle.
 bool shares_a_loop(const ShardSpec& spec) {
@@ -79,31 +79,33 @@ void Cycle::begin(Duration now, Time local) {
   to_grid_ = longest_ - std::max(local, Time{}) % longest_;
 }
 
-void Cycle::end(int tags) {
+void Cycle::end(int tags, bool has_work_left) {
   phase_ = Phase::ended;
+  is_behind_ = has_work_left;
   tags_ = tags;
 }
 
-Duration Cycle::seal_at(order::LatestStarts starts, Index uncommitted) const {
-  const Duration cycle_ends = phase_ == Phase::ended ? began_
-                              : is_running()         ? began_ + longest_
-                                                     : next_at(uncommitted);
+Duration Cycle::regular_seal_at(bool client_waits, Index uncommitted) const {
+  if (is_running()) return began_ + longest_;
+  const Duration ends = phase_ == Phase::ended ? began_ : next_at(uncommitted);
+  return client_waits || ticks_ == Ticks::few ? ends : std::max(ends, next_slot_);
+}
+
+Duration Cycle::seal_at(bool client_waits, order::LatestStarts starts, Index uncommitted) const {
   // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
   const Duration slack_ends =
       before(std::min(starts.of_all, before(starts.of_exports, state_.spec.hop)), short_cycle);
-  return std::max(std::min(cycle_ends, slack_ends), sealed_at_ + std::min(length(uncommitted), short_cycle));
+  const Duration hurried = is_behind_ ? forever : std::max(slack_ends, haste_from_);
+  return std::max(std::min(regular_seal_at(client_waits, uncommitted), hurried),
+                  sealed_at_ + std::min(length(uncommitted), short_cycle));
 }
 
-Duration Cycle::may_wait_until(Duration latest_start) const {
-  if (ticks_ != Ticks::many_together || least_slack_ == forever) return Duration::min();
-  const Duration gathering = std::min(std::ssize(state_.spec.inbound) * gathering_per_link, longest_ * 2 / 3);
-  const Duration soonest = sealed_at_ + std::max(short_cycle, gathering);
-  if (latest_start == forever) return soonest;
-  // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
-  // too.
-  const Duration half_way = sealed_at_ / 2 + (latest_start - least_slack_) / 2;
-  return std::min(std::clamp(half_way, soonest, sealed_at_ + order::longest_cycle),
-                  latest_start - state_.spec.hop);
+void Cycle::charge(bool client_waits, Index uncommitted, Duration now) {
+  if (now < regular_seal_at(client_waits, uncommitted)) {
+    haste_from_ = std::max(haste_from_, now - most_saved_haste * longest_) + longest_;
+  } else if (!is_running()) {
+    next_slot_ = began_ + to_grid_;
+  }
 }
 
 void Cycle::sealed(Duration now) {

@@ -5,6 +5,9 @@
 //
 // A cycle is only as long as pays. After one with a single tag, the next may begin at once, so a chain or a
 // lone request never waits. Many tags make it longer, and it ends before any work in it runs out of slack.
+//
+// A shard with many ticks seals one entry in each slot of a grid. Only a waiting client or a latest start gets
+// another, and the latter is rationed, so that lateness cannot multiply the entries. See journal/grid.md.
 
 #include "model/shard_spec.hpp"
 #include "order/state.hpp"
@@ -26,13 +29,12 @@ class Cycle {
   /// It must end even though there is work left.
   [[nodiscard]] bool is_overlong(Duration now) const { return now >= began_ + longest_; }
   /// `tags`: how many different ones the shard has had since the last ended.
-  void end(int tags);
+  void end(int tags, bool has_work_left);
 
   /// When to seal an entry that somebody waits for.
-  [[nodiscard]] Duration seal_at(order::LatestStarts starts, Index uncommitted) const;
-  /// Between shared ticks, work trickles in from other shards. Until then it may wait to ride on a later
-  /// entry.
-  [[nodiscard]] Duration may_wait_until(Duration latest_start) const;
+  [[nodiscard]] Duration seal_at(bool client_waits, order::LatestStarts starts, Index uncommitted) const;
+  /// Such an entry is about to be sealed. It uses up its slot, or some haste.
+  void charge(bool client_waits, Index uncommitted, Duration now);
   void sealed(Duration now);
   [[nodiscard]] Duration sealed_at() const { return sealed_at_; }
 
@@ -44,6 +46,7 @@ class Cycle {
 
   [[nodiscard]] static Ticks ticks_of(const ShardSpec& spec);
   [[nodiscard]] Duration length(Index uncommitted) const;
+  [[nodiscard]] Duration regular_seal_at(bool client_waits, Index uncommitted) const;
 
   const order::State& state_;
   const Ticks ticks_ = ticks_of(state_.spec);
@@ -56,7 +59,10 @@ class Cycle {
   /// share their thread's wake-ups, and each has its senders' last cycle when it begins its own.
   Duration to_grid_{};
   int tags_ = 0;
+  bool is_behind_ = false;  // The last cycle left work, which a hurried entry would only delay.
   Duration sealed_at_ = Duration::min();
+  Duration next_slot_ = Duration::min();  // The first with no entry.
+  Duration haste_from_ = Duration::min();
 };
 
 }  // namespace tw::shard

@@ -64,7 +64,7 @@ void Runner::run_live(Time heard, Time start) {
 
 void Runner::block(Time start) {
   blocked_since_ = blocked_since_.value_or(start);
-  end_cycle();
+  end_cycle(true);
 }
 
 void Runner::begin_cycle_if_due() {
@@ -74,8 +74,8 @@ void Runner::begin_cycle_if_due() {
   engine_.begin_cycle();
 }
 
-void Runner::end_cycle() {
-  if (cycle_.is_running()) cycle_.end(engine_.take_tag_count());
+void Runner::end_cycle(bool is_behind) {
+  if (cycle_.is_running()) cycle_.end(engine_.take_tag_count(), is_behind);
 }
 
 bool Runner::run_overdue(Time heard, bool may_surge) {
@@ -143,7 +143,7 @@ void Runner::run_slice(Time heard, Time start) {
   if (!has_work_) {
     admission_.pacer().note_rest();
     // So that this parcel's results are sealed before the next comes in.
-    if (!admission_.pacer().empty()) end_cycle();
+    if (!admission_.pacer().empty()) end_cycle(false);
   }
   has_work_ = has_work_ || admission_.has_due();
   if (const std::uint64_t timeouts = engine_.mishaps().timeouts;
@@ -152,7 +152,7 @@ void Runner::run_slice(Time heard, Time start) {
   ticks_.end_slice(has_work_);
   restless_since_ = has_work_ ? std::min(restless_since_, start) : forever;
   // Overdue ticks may get no further slice for long.
-  if (!has_work_ || is_far_behind() || cycle_.is_overlong(parts_.copy.monotonic())) end_cycle();
+  if (!has_work_ || is_far_behind() || cycle_.is_overlong(parts_.copy.monotonic())) end_cycle(has_work_);
 }
 
 }  // namespace tw::shard

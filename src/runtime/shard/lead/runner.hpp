@@ -56,7 +56,7 @@ class Runner {
   [[nodiscard]] Slice slice_from(Time start) const;
   [[nodiscard]] bool is_over(Slice slice, Time now) const;
   void begin_cycle_if_due();
-  void end_cycle();
+  void end_cycle(bool is_behind);
   /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
   Time admit(Time start);
   void run_slice(Time heard, Time start);

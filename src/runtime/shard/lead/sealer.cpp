@@ -27,12 +27,8 @@ Duration Sealer::awaited_due_at(Duration now) const {
   for (Time* start : {&starts.of_all, &starts.of_exports}) {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);
   }
-  const Duration due = cycle_.seal_at(starts, gate_.uncommitted_entries());
-  // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
-  // no slack to spare for work that has more of them ahead.
-  const bool is_slow = gate_.waiting_since() < engine_.now() - parts_.spec.hop;
-  const bool is_pressing = gate_.has_actions() || (is_slow && starts.of_exports != forever);
-  return is_pressing ? due : std::max(due, cycle_.may_wait_until(starts.of_all));
+  // A client that awaits its answer may send nothing meanwhile.
+  return cycle_.seal_at(gate_.has_actions(), starts, gate_.uncommitted_entries());
 }
 
 Duration Sealer::due_at(Duration now) const {
@@ -57,6 +53,8 @@ bool Sealer::save_states() {
 }
 
 std::size_t Sealer::seal(Duration now) {
+  if (const std::size_t size = gate_.batch().size(); size > 0 && size < full_batch_bytes && is_awaited())
+    cycle_.charge(gate_.has_actions(), gate_.uncommitted_entries(), now);
   std::size_t bytes = 0;
   parts_.long_work.handle_entry(gate_.batch().size(),
                                 [&] { bytes = gate_.seal(engine_.take_news(), engine_.now()); });
