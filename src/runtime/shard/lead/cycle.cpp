@@ -18,8 +18,10 @@ constexpr double many_ticks = 3;
 constexpr Duration length_per_tag = 125us;
 /// Work with no slack may still wait this long after the last entry. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
+/// A tick's parcels come one by one, and each would make an entry.
+constexpr Duration gathering_per_link = 250us;
 /// A shard earns one hurried entry in each longest cycle, and can save up this many.
-constexpr int most_saved_haste = 8;
+constexpr int most_saved_haste = 16;
 
 /// Each of its rounds would wait for a cycle.
 bool shares_a_loop(const ShardSpec& spec) {
@@ -85,23 +87,40 @@ void Cycle::end(int tags, bool has_work_left) {
   tags_ = tags;
 }
 
-Duration Cycle::regular_seal_at(bool client_waits, Index uncommitted) const {
-  if (is_running()) return began_ + longest_;
-  const Duration ends = phase_ == Phase::ended ? began_ : next_at(uncommitted);
-  return client_waits || ticks_ == Ticks::few ? ends : std::max(ends, next_slot_);
+Duration Cycle::ends_at(Index uncommitted) const {
+  return phase_ == Phase::ended ? began_ : is_running() ? began_ + longest_ : next_at(uncommitted);
 }
 
-Duration Cycle::seal_at(bool client_waits, order::LatestStarts starts, Index uncommitted) const {
+Duration Cycle::regular_seal_at(const Demand& demand) const {
+  const Duration ends = ends_at(demand.uncommitted);
+  return demand.client_waits || ticks_ == Ticks::few ? ends : std::max(ends, next_slot_);
+}
+
+Duration Cycle::slack_ends_at(const Demand& demand) const {
+  const auto [of_all, of_exports] = demand.starts;
+  const Duration hop = state_.spec.hop;
   // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
-  const Duration slack_ends =
-      before(std::min(starts.of_all, before(starts.of_exports, state_.spec.hop)), short_cycle);
-  const Duration hurried = is_behind_ ? forever : std::max(slack_ends, haste_from_);
-  return std::max(std::min(regular_seal_at(client_waits, uncommitted), hurried),
-                  sealed_at_ + std::min(length(uncommitted), short_cycle));
+  const Duration last_moment = before(std::min(of_all, before(of_exports, hop)), short_cycle);
+  if (of_all == forever || least_slack_ == forever) return last_moment;
+  // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
+  // too. Commits that are slower than planned leave none to work that has more of them ahead.
+  const Duration gathering = std::clamp(std::ssize(state_.spec.inbound) * gathering_per_link, short_cycle,
+                                        std::max(short_cycle, longest_ * 2 / 3));
+  const Duration half_way = sealed_at_ / 2 + (of_all - least_slack_) / 2;
+  const Duration spare = demand.is_slow && of_exports != forever
+                             ? Duration::min()
+                             : std::min(std::max(half_way, sealed_at_ + gathering), of_all - hop);
+  return std::min(last_moment, std::max(spare, ends_at(demand.uncommitted)));
 }
 
-void Cycle::charge(bool client_waits, Index uncommitted, Duration now) {
-  if (now < regular_seal_at(client_waits, uncommitted)) {
+Duration Cycle::seal_at(const Demand& demand) const {
+  const Duration hurried = is_behind_ ? forever : std::max(slack_ends_at(demand), haste_from_);
+  return std::max(std::min(regular_seal_at(demand), hurried),
+                  sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
+}
+
+void Cycle::charge(const Demand& demand, Duration now) {
+  if (now < regular_seal_at(demand)) {
     haste_from_ = std::max(haste_from_, now - most_saved_haste * longest_) + longest_;
   } else if (!is_running()) {
     next_slot_ = began_ + to_grid_;

@@ -6,8 +6,9 @@
 // A cycle is only as long as pays. After one with a single tag, the next may begin at once, so a chain or a
 // lone request never waits. Many tags make it longer, and it ends before any work in it runs out of slack.
 //
-// A shard with many ticks seals one entry in each slot of a grid. Only a waiting client or a latest start gets
-// another, and the latter is rationed, so that lateness cannot multiply the entries. See journal/grid.md.
+// A shard with many ticks seals one entry in each slot of a grid. Only a waiting client or work that is
+// short of slack gets another, and the latter is rationed, so that lateness cannot multiply the entries. See
+// journal/grid.md.
 
 #include "model/shard_spec.hpp"
 #include "order/state.hpp"
@@ -31,10 +32,16 @@ class Cycle {
   /// `tags`: how many different ones the shard has had since the last ended.
   void end(int tags, bool has_work_left);
 
-  /// When to seal an entry that somebody waits for.
-  [[nodiscard]] Duration seal_at(bool client_waits, order::LatestStarts starts, Index uncommitted) const;
-  /// Such an entry is about to be sealed. It uses up its slot, or some haste.
-  void charge(bool client_waits, Index uncommitted, Duration now);
+  /// Of an open batch that somebody waits for.
+  struct Demand {
+    order::LatestStarts starts;
+    Index uncommitted = 0;
+    bool client_waits = false;
+    bool is_slow = false;  // An entry has been on its way for over a hop.
+  };
+  [[nodiscard]] Duration seal_at(const Demand& demand) const;
+  /// That batch is about to be sealed. It uses up its slot, or some haste.
+  void charge(const Demand& demand, Duration now);
   void sealed(Duration now);
   [[nodiscard]] Duration sealed_at() const { return sealed_at_; }
 
@@ -46,7 +53,10 @@ class Cycle {
 
   [[nodiscard]] static Ticks ticks_of(const ShardSpec& spec);
   [[nodiscard]] Duration length(Index uncommitted) const;
-  [[nodiscard]] Duration regular_seal_at(bool client_waits, Index uncommitted) const;
+  [[nodiscard]] Duration ends_at(Index uncommitted) const;
+  [[nodiscard]] Duration regular_seal_at(const Demand& demand) const;
+  /// When the batch's work can spare no more time.
+  [[nodiscard]] Duration slack_ends_at(const Demand& demand) const;
 
   const order::State& state_;
   const Ticks ticks_ = ticks_of(state_.spec);

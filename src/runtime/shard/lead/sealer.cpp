@@ -19,16 +19,20 @@ bool Sealer::is_awaited() const {
          (subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_) || parts_.state.stop;
 }
 
-Duration Sealer::awaited_due_at(Duration now) const {
-  // The rest of that parcel's steps would have to log their payloads again.
-  if (now < pacer_.busy_until() && engine_.last_step_shared_payload() && !gate_.has_actions())
-    return pacer_.busy_until();
+Cycle::Demand Sealer::demand(Duration now) const {
   order::LatestStarts starts = engine_.latest_starts();
   for (Time* start : {&starts.of_all, &starts.of_exports}) {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);
   }
-  // A client that awaits its answer may send nothing meanwhile.
-  return cycle_.seal_at(gate_.has_actions(), starts, gate_.uncommitted_entries());
+  return {starts, gate_.uncommitted_entries(), gate_.has_actions(),
+          gate_.waiting_since() < engine_.now() - parts_.spec.hop};
+}
+
+Duration Sealer::awaited_due_at(Duration now) const {
+  // The rest of that parcel's steps would have to log their payloads again.
+  if (now < pacer_.busy_until() && engine_.last_step_shared_payload() && !gate_.has_actions())
+    return pacer_.busy_until();
+  return cycle_.seal_at(demand(now));
 }
 
 Duration Sealer::due_at(Duration now) const {
@@ -54,7 +58,7 @@ bool Sealer::save_states() {
 
 std::size_t Sealer::seal(Duration now) {
   if (const std::size_t size = gate_.batch().size(); size > 0 && size < full_batch_bytes && is_awaited())
-    cycle_.charge(gate_.has_actions(), gate_.uncommitted_entries(), now);
+    cycle_.charge(demand(now), now);
   std::size_t bytes = 0;
   parts_.long_work.handle_entry(gate_.batch().size(),
                                 [&] { bytes = gate_.seal(engine_.take_news(), engine_.now()); });

@@ -48,6 +48,7 @@ class Sealer {
  private:
   /// Whether anything outside the shard waits for the open batch.
   [[nodiscard]] bool is_awaited() const;
+  [[nodiscard]] Cycle::Demand demand(Duration now) const;
   [[nodiscard]] Duration awaited_due_at(Duration now) const;
 
   const LeaderParts& parts_;
