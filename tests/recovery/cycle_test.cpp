@@ -87,17 +87,17 @@ TEST_F(Cycles, AShortMaxwaitInAnotherShardKeepsThemShort) {
   EXPECT_TRUE(cluster.records<history::Timeout>(cluster.find("reader").shard).empty());
 }
 
-TEST_F(Cycles, DenseTimeoutsMakeAnEntryEachMillisecond) {
+TEST_F(Cycles, DenseTimeoutsAtMostDoubleTheEntries) {
   sim::Cluster& cluster = start(R"(
     federate.sensor = { type = "Counter", timers.tick.period = "100us", pin = 1 }
     federate.guard = { type = "TickingReader", maxwait = "21ms", timers.tick.period = "100us", pin = 0 }
     budget.brake = { federates = "guard", within = "40ms" }
     connect = [{ from = "sensor.count", to = "guard.count" }])");
   cluster.kill(1);
-  cluster.run_until(100ms);
+  cluster.run_until(1s);
   const ShardId shard = cluster.find("guard").shard;
-  EXPECT_GT(cluster.records<history::Timeout>(shard).size(), 700U);
-  EXPECT_LT(cluster.history(shard).size(), 110U);
+  EXPECT_GT(cluster.records<history::Timeout>(shard).size(), 9000U);
+  EXPECT_LT(cluster.history(shard).size(), 450U);
 }
 
 TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {

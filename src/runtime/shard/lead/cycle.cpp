@@ -20,8 +20,8 @@ constexpr Duration length_per_tag = 125us;
 constexpr Duration short_cycle = 1ms;
 /// A tick's parcels come one by one, and each would make an entry.
 constexpr Duration gathering_per_link = 250us;
-/// A shard earns one hurried entry in each longest cycle, and can save up this many.
-constexpr int most_saved_haste = 16;
+/// A shard earns one entry off the grid in each slot, and can save up this many.
+constexpr int most_saved_haste = 32;
 
 /// Each of its rounds would wait for a cycle.
 bool shares_a_loop(const ShardSpec& spec) {
@@ -81,9 +81,9 @@ void Cycle::begin(Duration now, Time local) {
   to_grid_ = longest_ - std::max(local, Time{}) % longest_;
 }
 
-void Cycle::end(int tags, bool has_work_left) {
+void Cycle::end(int tags, bool is_behind) {
   phase_ = Phase::ended;
-  is_behind_ = has_work_left;
+  is_behind_ = is_behind;
   tags_ = tags;
 }
 
@@ -91,40 +91,45 @@ Duration Cycle::ends_at(Index uncommitted) const {
   return phase_ == Phase::ended ? began_ : is_running() ? began_ + longest_ : next_at(uncommitted);
 }
 
-Duration Cycle::regular_seal_at(const Demand& demand) const {
+Duration Cycle::on_grid_at(const Demand& demand) const {
   const Duration ends = ends_at(demand.uncommitted);
   return demand.client_waits || ticks_ == Ticks::few ? ends : std::max(ends, next_slot_);
 }
 
-Duration Cycle::slack_ends_at(const Demand& demand) const {
+Duration Cycle::wanted_at(const Demand& demand) const {
   const auto [of_all, of_exports] = demand.starts;
-  const Duration hop = state_.spec.hop;
   // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
-  const Duration last_moment = before(std::min(of_all, before(of_exports, hop)), short_cycle);
-  if (of_all == forever || least_slack_ == forever) return last_moment;
-  // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
-  // too. Commits that are slower than planned leave none to work that has more of them ahead.
-  const Duration gathering = std::clamp(std::ssize(state_.spec.inbound) * gathering_per_link, short_cycle,
-                                        std::max(short_cycle, longest_ * 2 / 3));
-  const Duration half_way = sealed_at_ / 2 + (of_all - least_slack_) / 2;
-  const Duration spare = demand.is_slow && of_exports != forever
-                             ? Duration::min()
-                             : std::min(std::max(half_way, sealed_at_ + gathering), of_all - hop);
-  return std::min(last_moment, std::max(spare, ends_at(demand.uncommitted)));
+  const Duration slack_ends = before(std::min(of_all, before(of_exports, state_.spec.hop)), short_cycle);
+  const Duration due = std::max(std::min(ends_at(demand.uncommitted), slack_ends),
+                                sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
+  // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
+  // no slack to spare for work that has more of them ahead.
+  const bool is_pressing = demand.client_waits || (demand.is_slow && of_exports != forever);
+  return is_pressing ? due : std::max(due, may_wait_until(of_all));
 }
 
 Duration Cycle::seal_at(const Demand& demand) const {
-  const Duration hurried = is_behind_ ? forever : std::max(slack_ends_at(demand), haste_from_);
-  return std::max(std::min(regular_seal_at(demand), hurried),
-                  sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
+  return std::max(wanted_at(demand), std::min(on_grid_at(demand), is_behind_ ? forever : haste_from_));
 }
 
 void Cycle::charge(const Demand& demand, Duration now) {
-  if (now < regular_seal_at(demand)) {
+  if (now < on_grid_at(demand)) {
     haste_from_ = std::max(haste_from_, now - most_saved_haste * longest_) + longest_;
   } else if (!is_running()) {
     next_slot_ = began_ + to_grid_;
   }
+}
+
+Duration Cycle::may_wait_until(Duration latest_start) const {
+  if (ticks_ != Ticks::many_together || least_slack_ == forever) return Duration::min();
+  const Duration gathering = std::min(std::ssize(state_.spec.inbound) * gathering_per_link, longest_ * 2 / 3);
+  const Duration soonest = sealed_at_ + std::max(short_cycle, gathering);
+  if (latest_start == forever) return soonest;
+  // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
+  // too.
+  const Duration half_way = sealed_at_ / 2 + (latest_start - least_slack_) / 2;
+  return std::min(std::clamp(half_way, soonest, sealed_at_ + order::longest_cycle),
+                  latest_start - state_.spec.hop);
 }
 
 void Cycle::sealed(Duration now) {

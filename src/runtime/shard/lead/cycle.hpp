@@ -6,9 +6,8 @@
 // A cycle is only as long as pays. After one with a single tag, the next may begin at once, so a chain or a
 // lone request never waits. Many tags make it longer, and it ends before any work in it runs out of slack.
 //
-// A shard with many ticks seals one entry in each slot of a grid. Only a waiting client or work that is
-// short of slack gets another, and the latter is rationed, so that lateness cannot multiply the entries. See
-// journal/grid.md.
+// Each slot of a grid has one entry. Others are rationed unless a client waits, and a shard that is behind
+// gets none, so lateness cannot multiply the entries. See journal/grid.md.
 
 #include "model/shard_spec.hpp"
 #include "order/state.hpp"
@@ -29,8 +28,8 @@ class Cycle {
   void begin(Duration now, Time local);
   /// It must end even though there is work left.
   [[nodiscard]] bool is_overlong(Duration now) const { return now >= began_ + longest_; }
-  /// `tags`: how many different ones the shard has had since the last ended.
-  void end(int tags, bool has_work_left);
+  /// `tags`: how many different ones the shard has had since the last ended. `is_behind`: work is left.
+  void end(int tags, bool is_behind);
 
   /// Of an open batch that somebody waits for.
   struct Demand {
@@ -40,7 +39,7 @@ class Cycle {
     bool is_slow = false;  // An entry has been on its way for over a hop.
   };
   [[nodiscard]] Duration seal_at(const Demand& demand) const;
-  /// That batch is about to be sealed. It uses up its slot, or some haste.
+  /// That batch is about to be sealed. It uses up its slot, or some of the ration.
   void charge(const Demand& demand, Duration now);
   void sealed(Duration now);
   [[nodiscard]] Duration sealed_at() const { return sealed_at_; }
@@ -54,9 +53,12 @@ class Cycle {
   [[nodiscard]] static Ticks ticks_of(const ShardSpec& spec);
   [[nodiscard]] Duration length(Index uncommitted) const;
   [[nodiscard]] Duration ends_at(Index uncommitted) const;
-  [[nodiscard]] Duration regular_seal_at(const Demand& demand) const;
-  /// When the batch's work can spare no more time.
-  [[nodiscard]] Duration slack_ends_at(const Demand& demand) const;
+  [[nodiscard]] Duration on_grid_at(const Demand& demand) const;
+  /// If there were no ration.
+  [[nodiscard]] Duration wanted_at(const Demand& demand) const;
+  /// Between shared ticks, work trickles in from other shards. Until then it may wait to ride on a later
+  /// entry.
+  [[nodiscard]] Duration may_wait_until(Duration latest_start) const;
 
   const order::State& state_;
   const Ticks ticks_ = ticks_of(state_.spec);
@@ -69,10 +71,10 @@ class Cycle {
   /// share their thread's wake-ups, and each has its senders' last cycle when it begins its own.
   Duration to_grid_{};
   int tags_ = 0;
-  bool is_behind_ = false;  // The last cycle left work, which a hurried entry would only delay.
+  bool is_behind_ = false;
   Duration sealed_at_ = Duration::min();
-  Duration next_slot_ = Duration::min();  // The first with no entry.
-  Duration haste_from_ = Duration::min();
+  Duration next_slot_ = Duration::min();   // The first with no entry.
+  Duration haste_from_ = Duration::min();  // When the ration next allows an entry off the grid.
 };
 
 }  // namespace tw::shard
