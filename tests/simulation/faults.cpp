@@ -53,6 +53,13 @@ std::vector<Faults::Kind> Faults::all_kinds() {
          f.world_.cluster.run_for(f.world_.cluster.timeline.between(1ms, 40ms));
          f.resume(node);
        }},
+      {"crowding",
+       [](Faults& f, NodeId node) {
+         f.host(node).post_to_all([](shard::Worker& each) { each.set_crowded(true); });
+         f.inject();
+         f.world_.cluster.run_for(f.world_.dice.pick({10ms, 100ms, 500ms}));
+         f.host(node).post_to_all([](shard::Worker& each) { each.set_crowded(false); });
+       }},
       {"one-way cut", [](Faults& f, NodeId node) { f.world_.cluster.fabric.cut(node, f.any_node()); }},
       {"deafness",
        [](Faults& f, NodeId node) {

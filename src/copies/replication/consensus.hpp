@@ -164,6 +164,9 @@ class Consensus {
   virtual void set_hurried(bool /*hurried*/) {}
   /// The thread leads a shard in another node's place. The other follower then makes a better heir.
   virtual void set_has_guest(bool /*has_guest*/) {}
+  /// The thread is often kept waiting for a processor, so it would lead no better than a leader that is late.
+  /// It still votes as usual, and stands at once if the leader's connection breaks.
+  virtual void set_crowded(bool /*crowded*/) {}
   virtual void delay_handback(HandbackDelays /*delays*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;

@@ -17,7 +17,7 @@ int Election::rank() const {
 void Election::hold_back() {
   const Settings& settings = local_.settings();
   canvass_.reset();
-  canvass_at_ = local_.now() + settings.election_timeout + rank() * settings.heartbeat;
+  canvass_at_ = local_.now() + settings.election_timeout + rank() * settings.heartbeat + local_.forbearance();
 }
 
 void Election::join() {

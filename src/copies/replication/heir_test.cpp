@@ -103,6 +103,37 @@ TEST_F(Heirs, WaitForSilenceJustAfterAStallOfTheirOwn) {
   EXPECT_EQ(terms(), 1);
 }
 
+TEST_F(Heirs, BearWithALateLeaderWhileAllAreShortOfProcessors) {
+  for (CopyId copy = 0; copy < 3; ++copy) group[copy].set_crowded(true);
+  group.run(20ms);
+  stall_again_and_again(0, 30ms, 10ms, 10);
+  stall_again_and_again(0, 300ms, 50ms, 1);
+  group.member(1).paused = true;
+  stall_again_and_again(2, 300ms, 50ms, 1);
+  EXPECT_EQ(terms(), 1);
+}
+
+TEST_F(Heirs, StillReplaceADeadLeaderAtOnceWhileShortOfProcessors) {
+  for (CopyId copy = 0; copy < 3; ++copy) group[copy].set_crowded(true);
+  group.run(20ms);
+  kill(0);
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 40ms));
+}
+
+TEST_F(Heirs, ThatAreShortOfProcessorsLeaveASilentLeaderToTheThirdCopy) {
+  group[1].set_crowded(true);
+  group.run(20ms);
+  group.isolate(0);
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == 2; }, 80ms));
+}
+
+TEST_F(Heirs, ReplaceASilentLeaderInTheEndThoughAllAreShortOfProcessors) {
+  for (CopyId copy = 0; copy < 3; ++copy) group[copy].set_crowded(true);
+  group.run(20ms);
+  group.isolate(0);
+  EXPECT_TRUE(group.run_until([&] { return group[1].leading() || group[2].leading(); }, 500ms));
+}
+
 TEST_F(Heirs, PutOffTheHandbackForAsLongAsTheyAreAsked) {
   group[1].delay_handback({.always = 3s, .unless_restarted = 20s});
   pause(0, 300ms);

@@ -92,7 +92,7 @@ Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const 
 }
 
 Duration Leadership::cut_off_at() const {
-  return supported_at_ + cut_off_after * local_.settings().election_timeout;
+  return supported_at_ + cut_off_after * local_.settings().election_timeout + local_.forbearance();
 }
 
 void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDelays delays) {

@@ -47,6 +47,14 @@ class Local {
   /// Its election timeout is the one in force, which `Patience` may have lengthened.
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
+  void set_crowded(bool crowded) { is_crowded_ = crowded; }
+  /// A dead process's last messages may yet come, and must not win it any forbearance.
+  void note_broken_connection() { broken_at_ = now(); }
+  /// How much longer than usual this copy bears a silence, since it is crowded. It then accuses nobody.
+  [[nodiscard]] Duration forbearance() const {
+    constexpr Duration span = std::chrono::milliseconds{400};
+    return is_crowded_ && now() - broken_at_ > span ? span : Duration{};
+  }
   [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] std::string name_of(CopyId copy) const { return settings_.name_of(copy); }
   /// Puts this copy's start number on the message, once it has joined.
@@ -176,6 +184,8 @@ class Local {
   Duration next_step_ = forever;
   std::array<Expected, max_copies> expected_;
   std::array<Duration, max_copies> heard_at_{};
+  bool is_crowded_ = false;
+  Duration broken_at_ = long_ago;
   Patience patience_{settings_.election_timeout};
 
   CatchUpAllowance allowance_;

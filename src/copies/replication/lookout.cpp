@@ -116,7 +116,7 @@ bool Lookout::doubts() const { return now_ - local_.settings().tolerance / 2 >= 
 bool Lookout::accuses() {
   if (is_lost_) return true;
   if (heard_at_ == forever || worst_by_second_.empty() || takeovers_.size() >= most_takeovers) return false;
-  if (now_ - stalled_at_ < unfit_after_stall) return false;
+  if (now_ - stalled_at_ < unfit_after_stall || local_.forbearance() > Duration{}) return false;
   const Duration left =
       std::max(due_at() + tolerance() - now_, Duration{}) + std::max(debt_limit() - debt_, Duration{});
   local_.wake_at(local_.now() + left);

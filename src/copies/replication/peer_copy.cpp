@@ -392,6 +392,7 @@ void PeerCopy::suspect(CopyId copy, Duration now) {
   if (!is_peer(copy)) return;
   begin_step(now);
   if (is<Halted>()) return;
+  local_.note_broken_connection();
   election_.lose(copy);
   if (leading()) as<Leadership>().suspect(copy);
 }

@@ -50,6 +50,7 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] TakeoverCause cause() const override { return election_.cause(); }
   void be_patient(Duration duration) override { election_.suspend_for(duration); }
   void set_hurried(bool hurried) override { hurried_ = hurried; }
+  void set_crowded(bool crowded) override { local_.set_crowded(crowded); }
   void set_has_guest(bool has_guest) override { has_guest_ = has_guest; }
   void delay_handback(HandbackDelays delays) override { handback_delays_ = delays; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }

@@ -290,6 +290,7 @@ void WorkerThread::loop() {
     restart_halted_copies();
     finish_moves();
     rehearsal_.poll(*worker_, copies_);
+    worker_->set_crowded(crowding_.is_crowded(woke));
     const Duration rest = worker_->poll();
     heed_verdicts();
     const Duration polled = clock_.monotonic();

@@ -10,6 +10,7 @@
 #include "node/shortages.hpp"
 #include "node/stored_copies.hpp"
 #include "node/witness.hpp"
+#include "os/crowding.hpp"
 #include "os/governed_priority.hpp"
 #include "shard/worker/worker.hpp"
 
@@ -98,6 +99,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   bool wants_priority_ = false;
   bool has_asked_for_priority_ = false;
   os::GovernedPriority priority_;
+  os::Crowding crowding_;
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;

@@ -254,6 +254,7 @@ Duration Worker::poll() {
   give_up_abandoned_filling();
   presence_.begin_turn();
   for (auto& [shard, replica] : replicas_) {
+    replica->set_crowded(is_crowded_);
     sleep = std::min(sleep, replica->poll(heard_));
     presence_.show_if_turn_is_long();
   }

@@ -55,6 +55,8 @@ class Worker {
 
   /// Does a millisecond or so of work at most, and returns how long the thread may sleep.
   Duration poll();
+  /// See Consensus::set_crowded.
+  void set_crowded(bool crowded) { is_crowded_ = crowded; }
 
   /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
@@ -101,6 +103,7 @@ class Worker {
   SpareTime spare_time_;
   LesserShare copies_share_;
   bool far_off_ = false;
+  bool is_crowded_ = false;
   BeaconNetwork network_;
   RelayTree relays_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
   StopLine stop_line_{relays_};

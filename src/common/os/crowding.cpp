@@ -1,0 +1,37 @@
+#include "os/crowding.hpp"
+
+#include <algorithm>
+#include <fstream>
+
+namespace tw::os {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_looks = 20ms;
+/// Being woken takes a few hundredths of a busy thread's time on a calm host.
+constexpr int time_per_usual_wait = 8;
+constexpr Duration crowded_debt = 4ms;
+/// It is paid off half a second after the shortage.
+constexpr Duration most_debt = 60ms;
+
+}  // namespace
+
+Duration time_kept_waiting() {
+  thread_local std::ifstream counts{"/proc/thread-self/schedstat"};
+  Duration::rep running = 0;
+  Duration::rep waiting = 0;
+  counts.seekg(0) >> running >> waiting;
+  return Duration{waiting};
+}
+
+bool Crowding::is_crowded(Duration now) {
+  if (const Duration passed = now - looked_at_; passed >= between_looks) {
+    const Duration before = std::exchange(waited_, kept_waiting_());
+    debt_ = std::clamp(debt_ + (waited_ - before) - passed / time_per_usual_wait, Duration{}, most_debt);
+    looked_at_ = now;
+  }
+  return debt_ > crowded_debt;
+}
+
+}  // namespace tw::os
