@@ -193,6 +193,9 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
 bool passes_by(State& state, const Reader& reader, Tag sent) {
   Member& member = state.members[reader.federate];
   if (!member.seated && member.first_tag == Tag{}) return false;
+  // A replay asks this of every message, and the rest reads the plan, which is far away in memory.
+  if (!member.vacant && !member.is_leaving() && sent >= std::max(member.first_sent, member.first_tag))
+    return false;
   const history::SeatInbox inbox = inbox_of(state, reader.federate, *reader.input);
   const Tag due = reader.delay.apply(sent);
   const bool passes = inbox.passes_by(sent, due);
