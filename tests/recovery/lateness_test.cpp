@@ -209,6 +209,21 @@ TEST_F(Lateness, ASurgeOfTwiceWhatTheThreadCanDoWaitsForThePunctual) {
   EXPECT_EQ(cluster.verify(true).violations.count, 0U);
 }
 
+TEST_F(Lateness, TimersThatMaySkipShedWhatAnOverloadedThreadCannotDoInTime) {
+  // These ticks need 1.25 threads.
+  sim::Cluster& cluster = start(R"(
+    federate.steady = { type = "SteadyWorker", count = 125, timers.tick.skip = true, pin = 0 }
+    budget.soon = { federates = "steady", within = "40ms" })");
+  cluster.run_until(3s);
+  EXPECT_LT(longest_lag("steady[0]"), 100ms);
+  EXPECT_LT(longest_lag("steady[124]"), 100ms);
+  ASSERT_TRUE(cluster.stop_at({3100ms}));
+  const ShardId shard = cluster.find("steady[0]").shard;
+  EXPECT_GT(cluster.records<history::Step>(shard).size(), 125U * 310 * 3 / 4);
+  EXPECT_FALSE(cluster.records<history::Skip>(shard).empty());
+  EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+}
+
 TEST_F(Lateness, NarrowReadersOfADenseBacklogWaitForThePunctual) {
   sim::Cluster& cluster = start(R"(
     federate.hot = { type = "SelfPacedSensor", count = 100, params.surges = true, pin = 1 }

@@ -45,7 +45,9 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     const FederateSpec& spec = state.spec.federates[federate];
     for (Input& input : member.inputs) input.known = std::max(input.known, member.closed_until(input));
     for (std::size_t timer = 0; timer < spec.timers.size(); ++timer) {
-      if (spec.timers[timer].skips) skipping_timers_.emplace_back(federate, timer);
+      if (!spec.timers[timer].skips) continue;
+      skipping_timers_.emplace_back(federate, timer);
+      sheds_after_ = std::min(sheds_after_, later_by(member.latest_start, member.latest_start));
     }
     if (member.type->kind == abi::Kind::ingress) continue;
     if (member.floor.microstep > 0)
@@ -150,6 +152,7 @@ bool Engine::begin_sweep(Time heard) {
     horizon_ = std::max(horizon_, std::min({now(), cycle_began_, later_by(first_alarm, longest_cycle)}));
   }
   surges_.note_lateness(now() - horizon_);
+  shed_if_overloaded();
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
   expiry_.poll(now());
@@ -159,6 +162,7 @@ bool Engine::begin_sweep(Time heard) {
   waits_.expire(std::min(heard, now()));
   spinners_.begin_sweep(agenda_);
   if (agenda_.any()) return true;
+  restless_since_ = forever;
   backlog_front_.clear();
   surges_.note_rest();
   spinners_.note_rest();
@@ -398,6 +402,15 @@ void Engine::excuse(history::OverrunCause cause, Duration outage, Duration slept
   waits_.excuse(cause, outage, slept);
   surges_.excuse(outage);
   skip_missed_ticks(outage);
+}
+
+// Running ticks that are sure to be late would make the next ones late too.
+void Engine::shed_if_overloaded() {
+  restless_since_ = std::min(restless_since_, now());
+  if (now() - restless_since_ < sheds_after_ || now() < shed_at_ + longest_cycle) [[likely]]
+    return;
+  shed_at_ = now();
+  skip_missed_ticks(now() - restless_since_);
 }
 
 void Engine::skip_missed_ticks(Duration outage) {

@@ -25,6 +25,8 @@ namespace tw::order {
 
 /// One sweep takes the ticks of this long at most.
 inline constexpr Duration longest_cycle = std::chrono::milliseconds{5};
+/// A shard that is this late meets no deadline anyway.
+inline constexpr Duration far_behind = std::chrono::milliseconds{250};
 
 class Engine {
  public:
@@ -57,8 +59,7 @@ class Engine {
   }
   /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
   [[nodiscard]] Time horizon() const { return horizon_; }
-  /// So far that it meets no deadline anyway.
-  [[nodiscard]] bool is_far_behind() const { return horizon_ < now() - std::chrono::milliseconds{250}; }
+  [[nodiscard]] bool is_far_behind() const { return horizon_ < now() - far_behind; }
   /// Some sources are too quick for the thread. They then run only as far as `let_surge_through` says.
   [[nodiscard]] bool holds_surge() const { return surges_.is_holding(); }
   void let_surge_through() { surges_.let_some_through(horizon_); }
@@ -183,6 +184,7 @@ class Engine {
   /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
   void take_up_backlog(Time earliest);
   void set_stop(Tag tag, bool requested);
+  void shed_if_overloaded();
   void skip_missed_ticks(Duration outage);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
   void count_activity(Tag tag) { activity_ += is_past_stop(tag) ? 0 : 1; }
@@ -234,6 +236,9 @@ class Engine {
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.
   mutable bool reached_stop_ = false;
   std::vector<std::pair<std::uint32_t, std::uint16_t>> skipping_timers_;
+  Duration sheds_after_ = far_behind;  // Less time without a rest makes none of those too late.
+  Time restless_since_ = forever;
+  Time shed_at_ = Time::min();
 };
 
 }  // namespace tw::order
