@@ -1,0 +1,42 @@
+# Overload that sheds
+
+## The problem
+
+The field port [collapses](where-the-time-goes.md) once its host is short of processors, with 56 to 79 takeovers and no fault. A quarter of it on 16 cores shows the same: it needs about 17, and was 46 to 52% on time, with 22 to 39 takeovers.
+
+The causes on record showed an order. A first takeover came because the leader was *late*. Within half a second the heir, which had no more of a processor than the leader and a backlog too, was deposed as *silent*. Two thirds were of the second kind, and even the billing shard's leader was silent for its 500 ms.
+
+## The figures
+
+`--field --scale 0.25 --nodes 8 --for 7s` with one seed, on 16 cores of a host whose other work ran at idle priority. Logs were in memory, with syncs of 1 ms. These are single runs with switches, and each row includes those above it. **Two runs of one setting differ by 15 points**, so only the takeovers and the worst lag are firm.
+
+| | On time | Takeovers | Worst lag |
+|---|---|---|---|
+| The [ration of entries](grid.md) alone | 46.5% | 22 | 2.2 s |
+| An heir that waits for processors accuses nobody | 61.9% | 24 | 3.7 s |
+| Such a copy also bears a longer silence | 64.0% | 7 | 1.4 s |
+| A saturated worker keeps its real-time priority (not kept) | 61.9% | 5 | 1.2 s |
+| Timers skip once the shard's horizon is too old | 70.9% | 6 | 0.7 s |
+| Those that were kept | 77.9% | 3 | 1.5 s |
+| And such an heir stops replaying (not kept) | 60.7% | 7 | 0.9 s |
+
+## Who is to say that a leader is only busy?
+
+| Option | Verdict |
+|---|---|
+| The leader says that it is busy | Rejected on paper. If only its host is busy, a takeover is right. |
+| Another thread of the leader's node sends signs of life | Rejected on paper, for the same reason. It also adds packets and wake-ups just when they are short. |
+| The heir goes by how long it oversleeps | That is there already. But frames wake an heir before its timer does, so it sees no wait of under about 6 ms. |
+| **Each worker reads how long the kernel has kept it waiting** | Built. Real-time threads waited for about 4% of the time in calm, and 40% in overload. Waits beyond an eighth add up to a debt. |
+
+A copy with such a debt is *crowded*. It accuses nobody, and bears 400 ms more of silence before it canvasses or, as a leader, gives up. It votes as usual, so one follower with room still replaces a silent leader after 45 ms.
+A broken connection ends that forbearance. The first version missed that a dead leader's last messages can come after its connection has broken, which made it look alive and merely late. A scripted case found that.
+
+**What it costs.** If a leader's machine is cut off or loses power while *both* followers are short of processors, it is replaced after about 450 ms in place of 45. [Patience](starved-hosts.md) did the same, but only after three false alarms.
+
+## Ticks that cannot be in time
+
+A timer with `skip` left out ticks only after an outage, so an overloaded shard ran every tick, each later than the last. It now also does so once its shard has not rested for twice the timer's latest start.
+
+The first version went by the shard's horizon. That was a wrong guess: the first federate of a sweep can keep up while all the others fall behind, and the horizon follows the first. A simulated shard with a quarter too much work was then 660 ms late after 3 s, and skipped nothing. It now stays under 100 ms, and runs over three quarters of its ticks.
+Going by each tick's own age was rejected on paper. A federate whose input is always late would never run.
