@@ -27,6 +27,7 @@ class ProcessHold : public Processes {
     first(30);
     for (test::Program* node : nodes_) node->signal(SIGKILL);
     for (test::Program* node : nodes_) node->exit_code();
+    for (NodeId node = 0; node < nodes_.size(); ++node) lose_boot_marks(node);
   }
 
   std::string output(const test::Arguments& arguments) {
@@ -78,13 +79,9 @@ TEST_F(ProcessHold, AWaitUnderALeaseIsOnRecordAndTheAdvisedCommandEndsIt) {
   test::Program& status = command({"status"});
   status.exit_code();
   ASSERT_THAT(status.out(),
-              testing::ContainsRegex("start node[14] and node[14] again with `tagwarden node ... --vouch`"));
+              testing::ContainsRegex("`tagwarden recover --without node0`, if .* on node[14] and node[14]"));
   const std::size_t before = seen().size();
-  for (const NodeId node : {1U, 4U}) {
-    kill_node(node);
-    nodes_[node] = &start({"node", "books.toml", "--cluster=cluster.toml", fmt::format("--name=node{}", node),
-                           "--no-realtime", "--vouch"});
-  }
+  command({"recover", "--without=node0"}).exit_code();  // The anchor's only copy is beyond its help.
   first(before + 30);
   run_node(0);
   finish();

@@ -264,6 +264,7 @@ TEST_F(Commands, StatusNamesTheNodeThatARestartedOneWaitsFor) {
   await("a healthy federation", [&] { return command({"status"}).exit_code() == 0; });
   kill_node(2);
   kill_node(1);
+  lose_boot_marks(1);
   run_node(1);
   std::string shown;
   await("node1 to wait for node2 alone", [&] {

@@ -6,6 +6,7 @@
 
 #include "clients/module/books.hpp"
 #include "config/load.hpp"
+#include "folder/boot_marks.hpp"
 #include "launch/reserved_port.hpp"
 #include "process/harness.hpp"
 #include "tagwarden/client.hpp"
@@ -122,6 +123,12 @@ class BooksTest : public ProcessTest {
   void kill_node(NodeId node) {
     nodes_[node]->signal(SIGKILL);
     nodes_[node]->exit_code();
+  }
+
+  /// As a loss of power does. The node is not running.
+  void lose_boot_marks(NodeId node) const {
+    const folder::FolderView view{folder_ / "tagwarden-data" / fmt::format("node{}", node)};
+    fs::remove(folder::BootMarks::file_for(folder::BootMarks::usual_place(), view));
   }
 
   void write(const std::string& name, std::string_view text) const { std::ofstream{folder_ / name} << text; }

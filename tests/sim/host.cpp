@@ -271,6 +271,7 @@ void Host::open(ShardId shard) {
   if (volume.origin == replication::Origin::vouched) replica.origin = volume.origin;
   if (volume.origin != replication::Origin::empty) volume.origin = replication::Origin::restarted;
   replica.copy = volume.copy;
+  replica.boot_mark = &boot_marks_[shard];
   replica.seed = timeline_.number();
   thread.worker.add(spec, *copy.log, replica);
   wake(thread, timeline_.now());
@@ -313,6 +314,7 @@ void Host::kill() {
 
 void Host::boot() {
   ++boots_;
+  boot_marks_.clear();
   booted_at_ = timeline_.now();
 }
 

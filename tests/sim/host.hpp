@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "model/plan.hpp"
+#include "replication/boot_mark.hpp"
 #include "shard/worker/worker.hpp"
 #include "sim/code.hpp"
 #include "sim/fabric.hpp"
@@ -133,6 +134,7 @@ class Host {
   Timeline& timeline_;
   Surroundings& around_;
   Volumes volumes_;
+  std::map<ShardId, replication::BootMark> boot_marks_;
   std::shared_ptr<const NodeMap> nodes_ = std::make_shared<NodeMap>(plan_.cluster);
   shard::ReplicaOptions options_;
   std::optional<skew::NodeClock> node_clock_;

@@ -44,6 +44,16 @@ std::vector<Faults::Kind> Faults::all_kinds() {
       {"empty disk", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.wipe(node), f.start(node); }},
       {"old disk",
        [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.put_back(node), f.start(node); }},
+      {"old disk under a boot mark",
+       [](Faults& f, NodeId node) { f.kill(node), f.disks_.put_back(node), f.start(node); }},
+      {"kill everywhere, and one stays dead",
+       [](Faults& f, NodeId dead) {
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) f.kill(node);
+         for (NodeId node = 0; node < f.world_.nodes(); ++node) {
+           if (node != dead) f.start(node);
+         }
+         f.world_.cluster.run_for(f.world_.dice.pick({40ms, 100ms, 700ms}));
+       }},
       {"vouch", [](Faults& f, NodeId node) { f.lose_power(node), f.disks_.vouch(node), f.start(node); }},
       {"orderly exit", [](Faults& f, NodeId node) { f.leave(node); }},
       {"pause", [](Faults& f, NodeId node) { f.pause(node); }},

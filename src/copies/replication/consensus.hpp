@@ -29,6 +29,8 @@ enum class Origin : std::uint8_t {
   kept,       // The node restarted itself, and this copy had joined: its disk cannot be old.
 };
 
+struct BootMark;
+
 struct Settings {
   CopyId self = 0;
   std::uint32_t copies = 1;
@@ -59,6 +61,10 @@ struct Settings {
   Duration heir_wait{};
   /// How late it may be again and again. It is less than that wait.
   Duration tolerance{};
+  /// It outlives the consensus. Null if the host keeps none.
+  BootMark* boot_mark = nullptr;
+  /// Otherwise it only stores, votes and acknowledges.
+  bool may_lead = true;
 
   [[nodiscard]] bool has_heir() const { return heir_wait > Duration{}; }
 };
@@ -81,13 +87,13 @@ struct HandbackDelays {
 
 struct Status {
   Role role = Role::recovering;
-  std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, its own disk too.
-  std::string detail;                // What it waits for, or why it halted.
-  std::vector<CopyId> behind;        // As a leader sees it: those that are not current.
-  bool vouched = false;              // An operator has just said that its disk is current.
-  bool superseded = false;           // It has halted because another process has taken its place.
-  bool by_earlier = false;           // That process started before this one.
-  bool has_current_follower = false;
+  std::uint32_t current_copies = 0;   // As a leader sees it: voting and caught up, its own disk too.
+  std::string detail;                 // What it waits for, or why it halted.
+  std::vector<CopyId> behind;         // As a leader sees it: those that are not current.
+  bool vouched = false;               // An operator has just said that its disk is current.
+  bool superseded = false;            // It has halted because another process has taken its place.
+  bool by_earlier = false;            // That process started before this one.
+  bool has_current_follower = false;  // One that may lead.
   bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
   std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
   std::optional<CopyId> heir{};      // As a leader sees it, if that one is warm.
@@ -168,6 +174,8 @@ class Consensus {
   /// It still votes as usual, and stands at once if the leader's connection breaks.
   virtual void set_crowded(bool /*crowded*/) {}
   virtual void delay_handback(HandbackDelays /*delays*/) {}
+  /// An operator says that its disk is current. It is ignored unless the copy waits for just that.
+  virtual void vouch() {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

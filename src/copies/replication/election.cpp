@@ -133,7 +133,7 @@ bool Election::is_open_to(CopyId candidate) const {
 bool Election::would_vote_for(CopyId candidate, Position its_end) const {
   const Position end = end_of(local_.log());
   if (its_end < end || !local_.log().settled() || local_.log().disk_full()) return false;
-  const bool goes_first = canvass_ && its_end == end && local_.settings().self < candidate;
+  const bool goes_first = canvass_ && can_stand_ && its_end == end && local_.settings().self < candidate;
   return !goes_first;
 }
 
@@ -152,6 +152,7 @@ void Election::on_reply(CopyId from, const VoteReply& reply) {
     if (reply.granted && local_.now() - accusation_->asked_at <= tolerance) accusation_->supporter = from;
     accuse_at_ = accusation_->asked_at + tolerance / 4;
   }
+  if (canvass_ && reply.offers_log && reply.end > end_of(local_.log())) canvass_->is_offered_a_log = true;
   if (!reply.granted) return;
   if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
   if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
@@ -187,6 +188,7 @@ bool Election::has_won() const { return candidacy_ && candidacy_->supporter && l
 
 void Election::poll(bool eligible, bool warm) {
   const storage::Log& log = local_.log();
+  can_stand_ = eligible && holds_all_needed(log);
   if (owed_ && log.settled()) {
     reply(owed_->to, owed_->nonce, true);
     if (owed_->first && !leader_) back(owed_->to);
@@ -203,8 +205,9 @@ void Election::poll(bool eligible, bool warm) {
     if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
   }
   if (!eligible) canvass_.reset();
-  if (canvass_ && canvass_->supporter && holds_all_needed(log)) stand(cause_);
-  const bool may_accuse = is_heir() && eligible && warm && log.settled() && local_.has_come(suspended_until_);
+  if (canvass_ && canvass_->supporter && can_stand_) stand(cause_);
+  const bool may_accuse =
+      is_heir() && can_stand_ && warm && log.settled() && local_.has_come(suspended_until_);
   if (may_accuse && lookout_.accuses()) {
     accuse(backed_.value());
   } else {
@@ -230,7 +233,7 @@ void Election::ask(Campaign& campaign, bool pre_vote) {
 }
 
 void Election::reply(CopyId to, Nonce nonce, bool granted) {
-  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log())});
+  local_.send(to, VoteReply{local_.term(), nonce, granted, end_of(local_.log()), !leader_ && !can_stand_});
 }
 
 }  // namespace tw::replication

@@ -31,6 +31,7 @@ class Election {
   void stand(TakeoverCause cause);
   /// Votes for a log that is changing do not count. An heir asks again once it has what it lacked.
   void set_fetching(bool fetching);
+  /// An eligible copy that lacks part of what the shard needs canvasses only to find a log to fetch.
   void poll(bool eligible, bool warm);
 
   [[nodiscard]] bool has_won() const;
@@ -43,7 +44,10 @@ class Election {
   [[nodiscard]] bool stands_unopposed() const {
     return seconder_ || (candidacy_ && !canvass_ && cause_ == TakeoverCause::handed_over);
   }
-  [[nodiscard]] bool canvassing() const { return canvass_.has_value(); }
+  /// It is to fetch a better log: as the heir, or since the copy that has one cannot stand.
+  [[nodiscard]] bool wants_better_log() const {
+    return seconder_ || (canvass_ && canvass_->is_offered_a_log);
+  }
   /// It stands in this term, canvasses for the next, or both.
   [[nodiscard]] bool is_campaigning() const { return canvass_ || candidacy_; }
 
@@ -52,6 +56,7 @@ class Election {
     Nonce nonce = 0;
     std::optional<CopyId> supporter;
     Duration asked_at = long_ago;
+    bool is_offered_a_log = false;
   };
   struct OwedVote {
     CopyId to = 0;
@@ -74,6 +79,7 @@ class Election {
 
   Local& local_;
   Lookout& lookout_;
+  bool can_stand_ = true;
   std::optional<CopyId> leader_;
   std::optional<CopyId> backed_;         // The last leader, or the candidate that got this copy's vote.
   Duration backed_until_ = long_ago;     // Till then no other copy gets a pre-vote.

@@ -127,6 +127,7 @@ bool Intake::poll(Standing standing) {
                 .resend_after = resend_after(),
                 .counts = standing.counts,
                 .has_room = wants_more(),
+                .may_lead = standing.may_lead,
                 .can_lead = standing.can_lead,
                 .ready = standing.ready,
                 .cold = standing.cold,

@@ -9,6 +9,7 @@ namespace tw::replication {
 /// What a copy says of itself in each acknowledgement.
 struct Standing {
   bool counts = false;
+  bool may_lead = false;
   bool can_lead = false;
   bool ready = false;
   bool cold = false;

@@ -157,6 +157,7 @@ void Leadership::name_heir() {
                       !peer.latest.has_guest, !limps(peer), !peer.latest.cold};
   };
   for (const Follower& peer : followers_) {
+    if (!peer.latest.may_lead) continue;
     if (heir_ == nullptr ? current(peer) : merit(peer) > merit(*heir_)) heir_ = &peer;
   }
   const Heir otherwise = has_warm_heir() ? Heir::other_follower : Heir::nobody;
@@ -249,7 +250,7 @@ Status Leadership::status() const {
   for (const Follower& peer : followers_) {
     if (current(peer)) {
       ++status.current_copies;
-      status.has_current_follower = true;
+      status.has_current_follower |= peer.latest.may_lead;
     } else {
       status.behind.push_back(peer.id);
     }

@@ -52,6 +52,7 @@ Duration Local::random_wait(Duration limit) {
 void Local::begin_step(Duration now) {
   awake_ += std::clamp(now - owner_now_, Duration::zero(), 2 * settings_.heartbeat);
   owner_now_ = std::max(owner_now_, now);
+  marker_.update();
   unsynced_.drop_through(log_.synced());
   if (before_save_ && log_.settled()) before_save_.reset();
   commit(log_.first() - 1);  // Only committed entries are ever trimmed.
@@ -120,6 +121,7 @@ void Local::restart_after(Position position) {
 
 void Local::save(const storage::Ballot& ballot) {
   awaits_only_places_ = false;
+  marker_.on_saving(ballot);
   log_.save_ballot(ballot);
 }
 
@@ -217,6 +219,7 @@ void Local::save_with_starts(storage::Ballot ballot) {
 }
 
 void Local::choose_own_start(std::uint64_t count) {
+  marker_.erase();
   own_start_ = (count << 32U) | least_claim | (new_nonce() >> 32U);
 }
 
@@ -233,6 +236,7 @@ void Local::write_on() {
 }
 
 void Local::leave() {
+  marker_.erase();
   start_ = own_start_ = 0;
   is_writer_ = false;
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replication/backlog.hpp"
+#include "replication/boot_mark.hpp"
 #include "replication/consensus.hpp"
 #include "replication/messages.hpp"
 #include "replication/patience.hpp"
@@ -142,6 +143,7 @@ class Local {
   void become_original();
   /// Sets the ballot's `doubted_from`, and ends its `is_torn`.
   void save_doubt(Index from);
+  Marker& marker() { return marker_; }
   /// From now on it is as if this process had only just started.
   void leave();
   /// From now on it goes by its own number in the roster.
@@ -166,6 +168,7 @@ class Local {
 
   Settings settings_;
   storage::Log& log_;
+  Marker marker_{settings_.boot_mark, log_};
   Send send_;
   Peers peers_;
   Bytes head_;

@@ -69,6 +69,7 @@ struct Ack {
   std::optional<Position> resend_after;
   bool counts = false;  // Toward a commit: the copy is not recovering.
   bool has_room = false;
+  bool may_lead = false;  // At any time.
   bool can_lead = false;
   bool ready = false;
   bool cold = false;
@@ -95,6 +96,7 @@ struct VoteReply {
   Nonce nonce = 0;
   bool granted = false;
   Position end;
+  bool offers_log = false;  // The sender has no leader and cannot stand, so its log is for others to fetch.
   StartNumber start = 0;
 };
 

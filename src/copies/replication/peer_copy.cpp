@@ -40,15 +40,17 @@ void PeerCopy::finish_recovery() {
   doubt_.reset();
   role_.emplace<Voter>();
   if (disk_ != DiskState::vouched) disk_ = DiskState::used;  // Two empty disks may still need the vouch.
+  local_.marker().begin();
   local_.join();
   election_.join();
 }
 
-void PeerCopy::join_as_before() {
-  invariant(is<Starting>(), "a copy skips recovery only as it starts");
+// An operator who restarts it, or vouches for it, ends its doubt.
+void PeerCopy::join_as_before(Index doubted_from) {
+  invariant(is<Starting>() || is<Recovery>(), "only a copy that has not joined skips recovery");
   const storage::Ballot& ballot = local_.log().ballot();
   local_.save_incarnation(next_incarnation(ballot), ballot.voted_for);
-  local_.save_doubt(0);  // An operator has restarted it, or vouched for it.
+  local_.save_doubt(doubted_from);
   local_.join();
   election_.join();
 }
@@ -63,20 +65,44 @@ void PeerCopy::finish_vouch() {
   invariant(is<AwaitingWitness>() && marks_.is_witnessed(), "a copy writes only once its start is witnessed");
   role_.emplace<Voter>();
   local_.save_as_writer({});
+  local_.marker().begin();
 }
 
 void PeerCopy::resume() {
   join_as_before();
   role_.emplace<Voter>();
   local_.write_on();
+  local_.marker().begin();
+}
+
+void PeerCopy::resume_on_mark() {
+  invariant(is<Recovery>() && as<Recovery>().may_resume(), "only a boot mark spares a copy its recovery");
+  join_as_before(local_.log().ballot().doubted_from);
+  role_.emplace<Voter>();
+  local_.write_on();
+}
+
+void PeerCopy::vouch() {
+  if (!is<Recovery>() || !as<Recovery>().awaits_vouch()) return;
+  drop_streams();
+  local_.leave();
+  doubt_.reset();
+  disk_ = DiskState::vouched;
+  local_.become_original();
+  local_.doubt_unsure_vacancies();
+  begin_on_vouch();
+}
+
+void PeerCopy::drop_streams() {
+  intake_.reset();
+  pulls_.ask(false);
+  pulls_.stop_serving();
 }
 
 void PeerCopy::rejoin() {
   invariant(local_.start() != 0, "only a copy that had joined loses its place");
-  intake_.reset();
   election_.reset();
-  pulls_.ask(false);
-  pulls_.stop_serving();
+  drop_streams();
   marks_.withdraw();
   local_.leave();
   successor_ = false;
@@ -86,9 +112,7 @@ void PeerCopy::rejoin() {
 void PeerCopy::take_lead() {
   invariant(is<Voter>() && election_.has_won(), "only a voter that has won leads");
   election_.reset();
-  intake_.reset();
-  pulls_.ask(false);
-  pulls_.stop_serving();
+  drop_streams();
   disk_ = DiskState::used;
   role_.emplace<Leadership>(local_);
 }
@@ -99,6 +123,7 @@ void PeerCopy::step_down() {
 }
 
 void PeerCopy::halt(Halted why) {
+  local_.marker().erase();
   role_.emplace<Halted>(std::move(why));
   intake_.reset();
   election_.reset();
@@ -316,6 +341,7 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     void_word_of(from);
   }
   if (takes_claim(from, hello)) {
+    if (!is_named(from)) local_.marker().erase();  // A copy that had only paused would not have taken it.
     local_.witness(from, hello.claim, hello.found);
     learn_of_start(from, hello.claim, hello.started);
     if (local_.is_saving_starts()) known.claiming = hello;
@@ -409,6 +435,7 @@ Duration PeerCopy::poll(Duration now) {
     as<Recovery>().poll();
     if (as<Recovery>().is_done()) finish_recovery();
   }
+  if (is<Recovery>() && as<Recovery>().may_resume()) resume_on_mark();
   if (!leading()) poll_as_follower();
   if (leading()) poll_as_leader();
   check_role();
@@ -446,14 +473,13 @@ void PeerCopy::poll_as_follower() {
   election_.poll(eligible(), !cold_);
   if (election_.has_won()) return take_lead();
   if (term() != term_before) intake_.reset();
-  // Nobody else can lead a pinned shard, or start as soon as an heir. So they fetch a better log.
   const bool short_of_entries =
-      is<Recovery>() ? as<Recovery>().needs_entries()
-                     : election_.seconder() || (local_.settings().pinned && election_.canvassing());
+      is<Recovery>() ? as<Recovery>().needs_entries() : election_.wants_better_log();
   pulls_.ask(short_of_entries && !election_.leader());
   election_.set_fetching(pulls_.asking());
   pulls_.serve();
   if (intake_ && intake_->poll({.counts = is<Voter>(),
+                                .may_lead = local_.settings().may_lead,
                                 .can_lead = can_lead(),
                                 .ready = ready_,
                                 .cold = cold_,
@@ -465,9 +491,9 @@ void PeerCopy::poll_as_follower() {
 }
 
 bool PeerCopy::eligible() const {
-  if (!is<Voter>() || retiring_ || !local_.has_room()) return false;
+  if (!is<Voter>() || !local_.settings().may_lead || retiring_ || !local_.has_room()) return false;
   if (reluctant_ && local_.now() < others_turn_until_) return false;
-  return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
+  return !local_.settings().pinned || local_.settings().self == 0;
 }
 
 bool PeerCopy::can_lead() const { return eligible() && holds_all_needed(local_.log()); }
@@ -493,7 +519,7 @@ Status PeerCopy::status_of_role() const {
   if (is<AwaitingWitness>()) return {Role::recovering, 0, "waiting to hear from another copy"};
   if (leading()) return as<Leadership>().status();
   if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};
-  if (election_.is_campaigning()) {
+  if (election_.is_campaigning() && holds_all_needed(local_.log())) {
     return {Role::candidate, 0, "waiting for another copy's vote"};
   }
   if (local_.log().disk_full()) return {Role::follower, 0, "its disk is full"};

@@ -54,6 +54,7 @@ class PeerCopy final : public Consensus {
   void set_has_guest(bool has_guest) override { has_guest_ = has_guest; }
   void delay_handback(HandbackDelays delays) override { handback_delays_ = delays; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
+  void vouch() override;
   void retire() override { retiring_ = true; }
 
  private:
@@ -83,6 +84,7 @@ class PeerCopy final : public Consensus {
   void begin_on_vouch();
   void finish_vouch();
   void resume();
+  void resume_on_mark();
   void rejoin();
   void take_lead();
   void step_down();
@@ -116,7 +118,8 @@ class PeerCopy final : public Consensus {
   void answer(CopyId to, const Hello& hello);
   void answer_once_saved();
 
-  void join_as_before();
+  void join_as_before(Index doubted_from = 0);
+  void drop_streams();
   void begin_step(Duration now);
   void adopt(Term term, CopyId vote = none);
   [[nodiscard]] bool shows_a_rival(CopyId from, const Report& report) const;

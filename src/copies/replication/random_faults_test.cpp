@@ -17,18 +17,20 @@ std::uint64_t number_from_environment(const char* name, std::uint64_t otherwise)
 
 // TAGWARDEN_FIRST_SEED and TAGWARDEN_SEEDS repeat a failure, or make a longer run.
 sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count,
-                     sim::Repairs repairs = sim::Repairs::usual, sim::Heirs heirs = sim::Heirs::off) {
+                     sim::Repairs repairs = sim::Repairs::usual, sim::Heirs heirs = sim::Heirs::off,
+                     sim::Hosts hosts = sim::Hosts::lose_power) {
   const std::uint64_t first = number_from_environment("TAGWARDEN_FIRST_SEED", 1);
   const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", usual_count);
   sim::Tally all;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const sim::Tally one = sim::run_random_faults(seed, backups, repairs, heirs);
+      const sim::Tally one = sim::run_random_faults(seed, backups, repairs, heirs, hosts);
       all.committed_under_faults += one.committed_under_faults;
       all.restores_from_benches += one.restores_from_benches;
       all.refills += one.refills;
       all.replacements += one.replacements;
       all.vouches += one.vouches;
+      all.swaps_under_a_mark += one.swaps_under_a_mark;
       all.vacancies += one.vacancies;
       all.moves += one.moves;
       all.heirs_requests += one.heirs_requests;
@@ -69,6 +71,20 @@ TEST(RandomFaults, NorWhenABenchHasVacatedPlacesToo) {
 TEST(RandomFaults, NorWhenHeirsTakeOverFromLateLeaders) {
   EXPECT_GT(run_seeds(sim::Backups::untouched, 300, sim::Repairs::usual, sim::Heirs::on).heirs_requests, 0);
   run_seeds(sim::Backups::untouched, 200, sim::Repairs::quick, sim::Heirs::on);
+}
+
+TEST(RandomFaults, NorWhenBootMarksMeetOldAndTriedDisks) {
+  using enum sim::Hosts;
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 400, sim::Repairs::usual, sim::Heirs::on, stay_up)
+                .swaps_under_a_mark,
+            0);
+  run_seeds(sim::Backups::tried_out, 300, sim::Repairs::usual, sim::Heirs::off, stay_up);
+}
+
+TEST(RandomFaults, NorWhenBootMarksMeetVacancies) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 400, sim::Repairs::quick, sim::Heirs::off, sim::Hosts::stay_up)
+                .moves,
+            0);
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ void Recovery::on_report(CopyId from, const Report& report) {
   Peer& peer = peers_[from];
   peer.latest = report;
   peer.answered_at = local_.now();
+  first_answer_at_ = std::min(first_answer_at_, local_.now());
   tokens_[from] = report.token;
   if (report.starts) held_[from] = {*report.starts, digest_of(*report.starts)};
   judge();
@@ -448,6 +449,29 @@ bool Recovery::must_claim() const {
           std::ranges::any_of(peers_, has_closed_it));
 }
 
+bool Recovery::is_outdated() const {
+  const CopyId self = local_.settings().self;
+  const auto knows_a_later_start = [&](const Peer& peer) {
+    return peer.latest && peer.latest->roster[self] > local_.roster()[self];
+  };
+  return !has_claimed() &&
+         (local_.marker().found_it_short() || std::ranges::any_of(peers_, knows_a_later_start));
+}
+
+// A new start is better, since it shuts out rivals. So the third gets time, and a vacancy goes its own way.
+bool Recovery::may_resume() const {
+  const Duration patience = local_.usual_election_timeout();
+  const auto has_answered = [](const Peer& peer) { return peer.latest.has_value(); };
+  return local_.marker().holds() && local_.settings().copies == max_copies &&
+         std::ranges::count_if(peers_, has_answered) == 1 && local_.has_come(first_answer_at_ + patience) &&
+         !seemingly_vacant() && have_same_holders(heard_, local_.places()) && !must_claim() && !is_outdated();
+}
+
+bool Recovery::awaits_vouch() const {
+  return stage_ != Stage::joining && !target() && !refusal_ && !is_known_to_be_old() && !must_claim() &&
+         !is_outdated();
+}
+
 Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
@@ -479,10 +503,14 @@ Status Recovery::status() const {
     std::erase(silent, local_.name_of(*vacant));
   if (hello_.claim != local_.own_start()) return waiting("waiting for its disk to sync");
   Status status = waiting(fmt::format("waiting to hear from {}", fmt::join(silent, " and ")));
-  status.needs_all_copies = empty(disk_) || must_claim();
-  if (!empty(disk_)) {
-    status.detail += must_claim() ? ", since it needs both other copies to take its place"
-                                  : ", or for an operator to vouch for this disk";
+  status.needs_all_copies = !awaits_vouch();
+  if (empty(disk_)) return status;
+  if (must_claim()) {
+    status.detail += ", since it needs both other copies to take its place";
+  } else if (is_outdated()) {
+    status.detail += ", since its disk is older than its last run";
+  } else if (awaits_vouch()) {
+    status.detail += ", or for an operator to vouch for this disk";
   }
   return status;
 }

@@ -14,7 +14,8 @@
 //    and take nothing more from a lower number.
 // 3. Become the log's writer, ask where it must reach, and catch up.
 //
-// A peer whose place is vacant is left out of all three (vacancy.hpp).
+// A peer whose place is vacant is left out of all three (vacancy.hpp). If one is silent before that, a copy
+// whose host can tell that its disk is current goes on under its last start instead (boot_mark.hpp).
 //
 // A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
@@ -49,6 +50,10 @@ class Recovery {
 
   /// The copy may now vote and count toward commits.
   [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
+  /// It waits in vain for one peer, and its boot mark lets it go on under its last start.
+  [[nodiscard]] bool may_resume() const;
+  /// It waits to hear from a peer, and an operator's word would spare it that.
+  [[nodiscard]] bool awaits_vouch() const;
   /// Whether that peer is not asked to store the claim, since its place is vacant.
   [[nodiscard]] bool leaves_out(CopyId peer) const { return std::ranges::count(needed_, peer) == 0; }
   /// Until it has, its own disk may be of another history.
@@ -130,10 +135,13 @@ class Recovery {
   [[nodiscard]] bool caught_up() const;
   /// Whether it would have to even if it were vouched for.
   [[nodiscard]] bool must_claim() const;
+  /// Its boot mark, or a peer, shows that this copy has got further than its disk.
+  [[nodiscard]] bool is_outdated() const;
 
   Local& local_;
   DiskState disk_;
   Duration began_ = local_.now();
+  Duration first_answer_at_ = forever;
   Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.
   Places heard_ = local_.places();

@@ -5,6 +5,8 @@
 //   Starting --begin_recovery--> Recovery --------finish_recovery--> Voter --take_lead--> Leadership
 //   Starting --begin_on_vouch--> AwaitingWitness --finish_vouch----> Voter <--step_down-- Leadership
 //   Starting --resume----------------------------------------------> Voter
+//   Recovery --resume_on_mark--> Voter
+//   Recovery --vouch-----------> AwaitingWitness
 //   AwaitingWitness, Voter or Leadership --rejoin--> Recovery
 //   any role --halt--> Halted
 //

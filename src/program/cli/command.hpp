@@ -19,6 +19,7 @@ void add_stop(CLI::App& app);
 void add_status(CLI::App& app);
 void add_why(CLI::App& app);
 void add_drain(CLI::App& app);
+void add_recover(CLI::App& app);
 void add_restart(CLI::App& app);
 void add_release(CLI::App& app);
 void add_mend(CLI::App& app);

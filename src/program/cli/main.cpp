@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   tw::cli::add_why(app);
   tw::cli::add_apply(app);
   tw::cli::add_drain(app);
+  tw::cli::add_recover(app);
   tw::cli::add_restart(app);
   tw::cli::add_release(app);
   tw::cli::add_mend(app);

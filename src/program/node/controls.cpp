@@ -35,6 +35,16 @@ std::optional<protocol::NodeStatus> Controls::answer(const protocol::Question& q
     for (auto& [number, worker] : workers_) worker.set_drained(drain->drained);
     return without_copies();
   }
+  if (const auto* vouch = std::get_if<protocol::Vouch>(&question)) {
+    if (vouch->process != process_) throw Error("it has started again, perhaps on another disk");
+    for (const ShardId shard : vouch->shards) {
+      const std::optional<std::uint32_t> worker = holdings_.worker_of(shard);
+      if (!worker) continue;
+      spdlog::warn("shard {}: an operator vouches for this disk", shard);
+      workers_.at(*worker).vouch(shard);
+    }
+    return without_copies();
+  }
   const auto* restart = std::get_if<protocol::Restart>(&question);
   if (restart == nullptr) return std::nullopt;
   if (restart->process == process_) restart_();

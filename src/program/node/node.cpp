@@ -47,6 +47,18 @@ std::size_t edge_threads() {
   return std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, net::Edge::max_threads);
 }
 
+std::unique_ptr<folder::BootMarks> open_boot_marks(const folder::FolderView& folder,
+                                                   const SnapshotWatch& snapshots) {
+  try {
+    return std::make_unique<folder::BootMarks>(folder::BootMarks::usual_place(), folder,
+                                               snapshots.first_marker());
+  } catch (const std::exception& error) {
+    spdlog::warn("it keeps no boot marks, so after a crash its copies wait for all their peers: {}",
+                 error.what());
+    return nullptr;
+  }
+}
+
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
  public:
@@ -102,6 +114,7 @@ class Node final : Overseer {
   std::uint64_t signal_count_ = 0;
   SnapshotWatch snapshots_{options_.vm_clock};
   Setup setup_;
+  std::unique_ptr<folder::BootMarks> boot_marks_ = open_boot_marks(setup_.folder, snapshots_);
   const NodeSpec self_;
   containment::Containment containment_;
   FailSafes fail_safes_;
@@ -225,7 +238,7 @@ void Node::open_shards() {
   const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
                                   setup_.folder, *this,          containment_,          setup_.legend,
                                   *setup_.codes, setup_.clock,   setup_.stops,          holdings_,
-                                  black_box_,    snapshots_};
+                                  black_box_,    snapshots_,     boot_marks_.get()};
   const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
   // A later list of nodes may bring it a shard of any kind.
   if (setup_.stops.copies.size() == replication::max_copies) {

@@ -17,6 +17,8 @@ class SnapshotWatch {
 
   /// Since this was made. A live migration counts too, since not every hypervisor tells them apart.
   [[nodiscard]] bool was_resumed() const { return marker() != first_marker_; }
+  /// What `was_resumed` compares with. A process that starts after a resumption has another.
+  [[nodiscard]] std::uint64_t first_marker() const { return first_marker_; }
 
  private:
   [[nodiscard]] std::uint64_t marker() const;

@@ -2,7 +2,7 @@
 
 #include "base/code_store.hpp"
 #include "containment/containment.hpp"
-#include "folder/data_folder.hpp"
+#include "folder/boot_marks.hpp"
 #include "model/legend.hpp"
 #include "net/transport.hpp"
 #include "node/black_box.hpp"
@@ -54,6 +54,7 @@ struct Surroundings {
   Holdings& holdings;
   BlackBox& black_box;
   const SnapshotWatch& snapshots;
+  folder::BootMarks* boot_marks;  // Null if the host can keep none.
 };
 
 }  // namespace tw::node

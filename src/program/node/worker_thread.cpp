@@ -149,6 +149,10 @@ void WorkerThread::set_drained(bool drained) {
   loop_.post([this, drained] { worker_->set_drained(drained_ = drained); });
 }
 
+void WorkerThread::vouch(ShardId shard) {
+  loop_.post([this, shard] { worker_->vouch(shard); });
+}
+
 std::future<std::map<ShardId, protocol::ShardStatus>> WorkerThread::ask_status(bool brief) {
   const auto answer = std::make_shared<std::promise<std::map<ShardId, protocol::ShardStatus>>>();
   auto future = answer->get_future();
@@ -209,6 +213,7 @@ void WorkerThread::add(const StoredCopy& copy) {
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   replica.copy = copy.copy;
+  if (around_.boot_marks != nullptr) replica.boot_mark = around_.boot_marks->of(copy.spec->id);
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
   connect_ahead(*copy.spec, copy.opened.log->ballot().places);

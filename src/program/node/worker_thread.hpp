@@ -37,6 +37,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   /// The station has another map, by which this worker may be given those shards too.
   void follow_nodes(std::vector<const ShardSpec*> spares);
   void set_drained(bool drained);
+  void vouch(ShardId shard);
   /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
   std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
 

@@ -164,10 +164,17 @@ struct MoveDevices {
   std::vector<TypeCode> modules;  // Confirmed ones. A type that is left out keeps what it has.
 };
 
+/// An operator says that the disks of these copies are current. Only those that wait for that take it. The
+/// answer is as for Drain.
+struct Vouch {
+  std::uint64_t process = 0;  // As in Restart.
+  std::vector<ShardId> shards;
+};
+
 using Question =
     std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
                  GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange,
-                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox, MoveDevices>;
+                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox, MoveDevices, Vouch>;
 
 struct NodeEntry {
   std::string name;

@@ -87,6 +87,20 @@ Cause awaited_client(const Sighting& seen) {
 
 }  // namespace
 
+std::vector<NodeId> awaiting_a_vouch(const client::ShardState& shard) {
+  const auto is_silent = [](const client::CopyState& copy) { return !copy.status; };
+  if (shard.copies.size() < 3 || std::ranges::count_if(shard.copies, is_silent) != 1 ||
+      (shard.pinned && is_silent(shard.copies[0])))
+    return {};
+  std::vector<NodeId> waiting;
+  for (const client::CopyState& copy : shard.copies) {
+    if (is_silent(copy)) continue;
+    if (copy.status->needs_all_copies || copy.status->role == "halted") return {};
+    if (copy.status->role == "recovering") waiting.push_back(copy.node);
+  }
+  return waiting;
+}
+
 Cause why_leaderless(const client::Survey& survey, ShardId id) {
   const client::ShardState& shard = survey.shards[id];
   const std::string text =
@@ -127,20 +141,12 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
           "start that.",
           node);
     }
-    // With any other shard, no word of an operator's would let the rest go on.
-    const bool can_spare_it =
-        shard.copies.size() > 2 && (!shard.pinned || shard.copies[0].status) &&
-        first([](const auto& copy) { return copy.status && copy.status->needs_all_copies; }).empty();
     std::vector<std::string> waiting;
-    for (const client::CopyState& copy : shard.copies) {
-      if (copy.status && copy.status->role == "recovering")
-        waiting.push_back(survey.nodes[copy.node].entry.name);
-    }
-    if (can_spare_it && !waiting.empty()) {
+    for (const NodeId waiter : awaiting_a_vouch(shard)) waiting.push_back(survey.nodes[waiter].entry.name);
+    if (!waiting.empty()) {
       advice += fmt::format(
-          " Or start {} again with `tagwarden node ... --vouch`, if you are sure that nothing on disk was "
-          "lost there.",
-          fmt::join(waiting, " and "));
+          " Or run `tagwarden recover --without {}`, if you are sure that nothing on disk was lost on {}.",
+          node, fmt::join(waiting, " and "));
     }
     return {"node_down", text, advice, node};
   }

@@ -22,6 +22,10 @@ struct Sighting : protocol::Explanation {
   std::string node;
 };
 
+/// The nodes whose disks an operator must vouch for, so that the shard goes on without its one silent copy.
+/// None if no word of an operator's would let it.
+std::vector<NodeId> awaiting_a_vouch(const client::ShardState& shard);
+
 /// The shard's copies have been asked, and none serves.
 Cause why_leaderless(const client::Survey& survey, ShardId shard);
 

@@ -28,7 +28,9 @@ void Group::start(CopyId copy, Origin origin) {
                       .vacate_after = shape_.vacate_after,
                       .holder = member.holder,
                       .heir_wait = shape_.copies == 3 && !shape_.pinned ? shape_.heir_wait : 0ms,
-                      .tolerance = shape_.heir_wait / 2},
+                      .tolerance = shape_.heir_wait / 2,
+                      .boot_mark = member.mark.get(),
+                      .may_lead = copy != shape_.never_leads},
                      member.log, send, now_);
   member.consensus->set_ready_to_lead(true);
   member.wake_at = now_;
@@ -40,13 +42,18 @@ void Group::start_all(Origin origin) {
   for (CopyId copy = 0; copy < shape_.copies; ++copy) start(copy, origin);
 }
 
-void Group::power_off(CopyId copy) {
+void Group::crash(CopyId copy) {
   members_[copy].consensus.reset();
   members_[copy].log = MemoryLog(members_[copy].log.disk());
 }
 
+void Group::power_off(CopyId copy) {
+  crash(copy);
+  *members_[copy].mark = {};
+}
+
 void Group::restart(CopyId copy, Origin origin, MemoryLog::Image disk) {
-  members_[copy].consensus.reset();
+  power_off(copy);
   members_[copy].log = MemoryLog(std::move(disk));
   start(copy, origin);
 }
@@ -94,6 +101,8 @@ void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& b
 
 void Group::check(CopyId copy) {
   const Member& member = members_[copy];
+  if (copy == shape_.never_leads && (member.consensus->leading() || member.consensus->is_heir()))
+    throw Error("copy {} leads or is the heir, though it may not", copy);
   const bool is_idle = member.consensus->committed() < member.log.first() && !member.consensus->leading();
   if (!shape_.is_bench && !(member.is_from_bench && is_idle))
     checker_.check(copy, *member.consensus, member.log);

@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "replication/boot_mark.hpp"
 #include "replication/messages.hpp"
 #include "replication/sim/checker.hpp"
 #include "replication/sim/memory_log.hpp"
@@ -22,6 +23,7 @@ struct Shape {
   bool is_bench = false;  // It may run on any mix of disks, so nothing is checked.
   Duration vacate_after = Settings{}.vacate_after;
   Duration heir_wait{};
+  CopyId never_leads = none;
 };
 
 struct Weather {
@@ -37,7 +39,8 @@ struct Weather {
 struct Member {
   Holder holder{};
   MemoryLog log;
-  std::unique_ptr<Consensus> consensus;  // Null while the copy is down.
+  std::unique_ptr<BootMark> mark = std::make_unique<BootMark>();  // In its host's memory.
+  std::unique_ptr<Consensus> consensus;                           // Null while the copy is down.
   bool paused = false;
   bool disk_stuck = false;
   bool is_from_bench = false;  // So what its log has trimmed need not have been committed here.
@@ -56,9 +59,11 @@ class Group {
 
   void start(CopyId copy, Origin origin);
   void start_all(Origin origin);
-  /// Unsynced writes are lost.
+  /// Only the process ends. Writes that had not reached the disk are lost.
+  void crash(CopyId copy);
+  /// The boot mark is lost too.
   void power_off(CopyId copy);
-  /// Starts the copy again on that disk.
+  /// Starts the copy again on that disk, after a loss of power.
   void restart(CopyId copy, Origin origin, MemoryLog::Image disk);
   void restart(CopyId copy, Origin origin = Origin::restarted);
   /// What a host that is frozen and out of reach holds.

@@ -14,8 +14,9 @@ constexpr int bursts = 14;
 
 class RandomFaults {
  public:
-  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs)
-      : has_benches_(backups == Backups::tried_out),
+  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts)
+      : hosts_stay_up_(hosts == Hosts::stay_up),
+        has_benches_(backups == Backups::tried_out),
         repairs_(repairs),
         repairs_quickly_(repairs != Repairs::usual),
         random_(~seed),
@@ -23,7 +24,8 @@ class RandomFaults {
                 .pinned = one_in(5),
                 .seed = seed,
                 .vacate_after = repairs_quickly_ ? pick({60ms, 100ms}) : Shape{}.vacate_after,
-                .heir_wait = heirs == Heirs::on ? pick({8ms, 16ms}) : 0ms}) {
+                .heir_wait = heirs == Heirs::on ? pick({8ms, 16ms}) : 0ms,
+                .never_leads = hosts_stay_up_ ? pick<CopyId>({none, none, 1, 2}) : none}) {
     if (!one_in(3)) group_.needed_entries = pick<Index>({0, 5, 40, 300});
     group_.trims = !one_in(4);
     group_.filter = [this](CopyId, CopyId, const Message& message) {
@@ -66,6 +68,7 @@ class RandomFaults {
     end_faults();
     await_recovery();
     if (has_heir) await_handback();
+    if (hosts_stay_up_) outlive_a_neighbour();
     tally_.vacancies = vacated_.size();
     return tally_;
   }
@@ -88,6 +91,24 @@ class RandomFaults {
       if (forgetful_.empty() || safe_disks() == 0)
         throw Error("entry {} is on too few disks", group_.committed());
     }
+  }
+
+  /// One copy dies for good, and one or both of the others crash at any moment after.
+  void outlive_a_neighbour() {
+    const CopyId dead = any_copy();
+    if (group_.shape().copies < max_copies || (group_.shape().pinned && dead == 0)) return;
+    group_.power_off(dead);
+    for (std::uint64_t left = 1 + below(3); left > 0; --left) {
+      run_checked(Duration{below(2) * below(200) * 1ms});
+      const CopyId copy = (dead + 1 + below(2)) % max_copies;
+      if (!group_.member(copy).mark->is_whole) continue;  // It is claiming a start.
+      group_.member(copy).log.finish(below(4));
+      group_.crash(copy);
+      group_.start(copy, Origin::restarted);
+    }
+    const Index goal = group_.committed() + 20;
+    if (!group_.run_until([&] { return group_.committed() >= goal; }, 2s))
+      throw Error("the shard did not go on without copy {}:{}", dead, describe_copies());
   }
 
   /// The next burst of faults comes at any stage of its repair.
@@ -209,6 +230,7 @@ class RandomFaults {
     if (one_in(2)) backups_[copy].push_back(member.log.disk());
     if (has_benches_ && one_in(6)) return one_in(12) ? upgrade() : restore_from_bench(copy);
     if (repairs_quickly_ && one_in(10)) return visit_of_former_holder(copy);
+    if (hosts_stay_up_ && one_in(8) && member.consensus && is_honest(copy)) return member.consensus->vouch();
     switch (below(14)) {
       case 0:
         return power_off(copy);
@@ -251,12 +273,22 @@ class RandomFaults {
   void power_off(CopyId copy) {
     note_recovery();
     group_.member(copy).log.finish(below(4));
-    group_.power_off(copy);
+    hosts_stay_up_ && !one_in(4) ? group_.crash(copy) : group_.power_off(copy);
     if (one_in(2)) group_.suspect(copy);
   }
 
+  void swap_disk(CopyId copy, Origin origin, MemoryLog::Image disk) {
+    if (!hosts_stay_up_) return group_.restart(copy, origin, std::move(disk));
+    group_.crash(copy);
+    tally_.swaps_under_a_mark += group_.member(copy).mark->is_whole;
+    group_.member(copy).log = MemoryLog{std::move(disk)};
+    group_.start(copy, origin);
+  }
+
+  bool is_honest(CopyId copy) { return !forgetful_.contains(copy) && !newcomers_.contains(copy); }
+
   void start(CopyId copy) {
-    const bool honest = !forgetful_.contains(copy) && !newcomers_.contains(copy);
+    const bool honest = is_honest(copy);
     if (!honest && never_written(group_.member(copy).log)) {
       group_.start(copy, Origin::empty);
     } else {
@@ -311,10 +343,10 @@ class RandomFaults {
   void lose_disk(CopyId copy) {
     if (!begin_loss(copy)) return;
     const auto& backups = backups_[copy];
-    if (backups.empty() || one_in(3)) return group_.restart(copy, Origin::empty, {});
+    if (backups.empty() || one_in(3)) return swap_disk(copy, Origin::empty, {});
     any_restore_ = true;
     group_.member(copy).is_from_bench = tally_.restores_from_benches > 0;  // It may be a backup of one.
-    group_.restart(copy, Origin::restarted, at_times_duplicated(backups[below(backups.size())]));
+    swap_disk(copy, Origin::restarted, at_times_duplicated(backups[below(backups.size())]));
   }
 
   /// Starts any of the backups in any way, and keeps what their disks hold at several moments.
@@ -352,7 +384,7 @@ class RandomFaults {
     if (!begin_loss(copy)) return;
     any_restore_ = group_.member(copy).is_from_bench = true;
     ++tally_.restores_from_benches;
-    group_.restart(copy, Origin::restarted, tried_[copy][below(tried_[copy].size())]);
+    swap_disk(copy, Origin::restarted, tried_[copy][below(tried_[copy].size())]);
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
       if (other == copy || one_in(3)) continue;
       power_off(other);
@@ -367,6 +399,7 @@ class RandomFaults {
     }
     for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
       power_off(copy);
+      group_.power_off(copy);  // Such a release kept no marks.
       MemoryLog::Image disk = group_.member(copy).log.disk();
       disk.ballot.wrote_as = 0;
       disk.ballot.places = {};
@@ -469,8 +502,13 @@ class RandomFaults {
       group_.restart(*forgetful_.begin(), Origin::empty, {});
       if (group_.run_until(healthy, 2s)) return;
     }
+    throw Error("the shard did not recover:{}", describe_copies());
+  }
+
+  std::string describe_copies() {
     std::string states;
     for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
+      if (!group_.member(copy).consensus) continue;
       const MemoryLog& log = group_.member(copy).log;
       const Status status = group_[copy].status();
       states +=
@@ -483,9 +521,10 @@ class RandomFaults {
         states += fmt::format(" {}/{}/{}", count_of(place.start), static_cast<int>(place.stage),
                               place.holder ? "away" : "planned");
     }
-    throw Error("the shard did not recover:{}", states);
+    return states;
   }
 
+  bool hosts_stay_up_;
   bool has_benches_;
   Repairs repairs_;
   bool repairs_quickly_;
@@ -507,8 +546,8 @@ class RandomFaults {
 
 }  // namespace
 
-Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs) {
-  return RandomFaults(seed, backups, repairs, heirs).run();
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts) {
+  return RandomFaults(seed, backups, repairs, heirs, hosts).run();
 }
 
 }  // namespace tw::replication::sim

@@ -48,6 +48,7 @@ void Takeover::review_reluctance() {
 }
 
 bool Takeover::stand_by() {
+  if (!copy_.options.may_lead) return false;
   bool more = false;
   copy_.long_work.replay([&] { more = standby_.poll(copy_.monotonic(), copy_.is_first_home()); });
   if (!more && rebuilder_.next() > consensus_.committed() && !memory_wait_.is_resting())
@@ -93,7 +94,9 @@ void Takeover::on_step_down() {
 
 void Takeover::review_modules() {
   CodeStore* codes = copy_.options.codes;
-  if (codes == nullptr || (copy_.spec.pinned && copy_.self != copy_.spec.copies.front())) return;
+  if (codes == nullptr || !copy_.options.may_lead ||
+      (copy_.spec.pinned && copy_.self != copy_.spec.copies.front()))
+    return;
   rebuilder_.look_for_code();
   std::optional<CodeId> lacking = rebuilder_.awaits_load() ? std::nullopt : rebuilder_.lacking_code();
   for (const CodeId module : leader_ != nullptr ? leader_->needed_modules() : upkeep_.modules()) {

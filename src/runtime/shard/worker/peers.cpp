@@ -56,7 +56,9 @@ replication::Settings Peers::settings() const {
           .vacate_after = copy_.options.vacate_after,
           .holder = copy_.as_holder(self_, copy_.self),
           .heir_wait = heir.wait,
-          .tolerance = heir.tolerance};
+          .tolerance = heir.tolerance,
+          .boot_mark = copy_.options.boot_mark,
+          .may_lead = copy_.options.may_lead};
 }
 
 WorkerAddress Peers::address_of(replication::CopyId copy) const {

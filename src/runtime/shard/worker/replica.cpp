@@ -175,6 +175,10 @@ void Replica::set_drained(bool drained) {
   takeover_.set_drained(drained_ || mover_.steps_aside());
 }
 
+void Replica::vouch() {
+  if (takes_part()) consensus_.vouch();
+}
+
 void Replica::on_peer_connected(WorkerAddress peer) {
   announcer_.on_connected(peer);
   if (leader_) leader_->on_reconnect(peer);

@@ -86,6 +86,7 @@ class Replica {
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
   void set_drained(bool drained);
+  void vouch();
   [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;

@@ -41,6 +41,9 @@ struct ReplicaOptions {
   /// It outlives the worker. The worker's catalog then serves only for devices. With none, the log names no
   /// module, and that catalog runs everything.
   CodeStore* codes = nullptr;
+  /// These two are as in replication::Settings.
+  replication::BootMark* boot_mark = nullptr;
+  bool may_lead = true;
 };
 
 }  // namespace tw::shard

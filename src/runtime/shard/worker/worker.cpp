@@ -295,6 +295,10 @@ void Worker::set_drained(bool drained) {
   for (auto& [shard, replica] : replicas_) replica->set_drained(drained);
 }
 
+void Worker::vouch(ShardId shard) {
+  if (const auto replica = replicas_.find(shard); replica != replicas_.end()) replica->second->vouch();
+}
+
 void Worker::retire() {
   retiring_ = true;
   for (auto& [shard, replica] : replicas_) replica->retire();

@@ -72,6 +72,8 @@ class Worker {
   [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
   /// While it is drained, it leads only what no other copy can.
   void set_drained(bool drained);
+  /// See replication::Consensus::vouch. It may have no copy of that shard.
+  void vouch(ShardId shard);
 
   /// Begins an orderly exit: leadership moves to other copies where it can.
   void retire();
