@@ -13,7 +13,7 @@ A model read the commits from ddfbb37 to b96503ba, and listed the tests that wer
 | `Fence.OverdueTicksKeepStep...` | The bound went from 6 quotas to 20, in a longer outage. | The old bound fails, with 11.4 quotas of 1 MiB. A shard with deadlines may store 8 MiB before it waits for its readers, so that its brakes return sooner. The old case runs again with a bound of 12, which is looser than it was. |
 | Two of `TunnelEnds` | A command followed its reading by 1 ms, and not 6 ms. | Restored, with both values, as `TunnelPhases`. |
 | `Generations.NoneStartsFromABackup...`, `Change.RefusesABackup...` | The tried backup was always ahead. | Restored. The first is now `TriedElsewhere`, with a backup that is behind, level or ahead. Each is refused. |
-| `Tunnels.AClientFollowsATakeover...` | It waits for every copy between pauses. | The old test fails nearly always, and was traced. Its client has a patience of an hour and no standing question yet, so the first pause lasts 4 s and the place becomes vacant. The next node is paused 12 ms after the thaw, and a copy [needs both others](../docs/faults.md#vacant-places) to take a vacant place. That wait is documented, so the test stays as it is. By hand, a second pause straight after one of 0.7 s was survived three times of three. |
+| `Tunnels.AClientFollowsATakeover...` | It waits for every copy between pauses. | The old test fails nearly always, and was traced. Its client has a patience of an hour and no standing question yet, so the first pause lasts 4 s and the place becomes vacant. The next node is paused 12 ms after the thaw, and a copy [needs both others](../docs/internals/disks.md#vacant-places) to take a vacant place. That wait is documented, so the test stays as it is. By hand, a second pause straight after one of 0.7 s was survived three times of three. |
 | `syncs.commands`, `NorFromItsPeers`, `large_page` | Nothing, by the list itself. | Unchanged. |
 | `Claims`, `Cost.ALoop...`, `NeedlessWork` | A total in place of a count for each seed; 20 more bytes for a new field; the best of five timings. | Read, and unchanged. None bounds a promise. |
 | The simulator's grace after a fence | One more maxwait. | [Reviewed before](simulator-allowances.md#the-grace-after-a-fence), and unchanged. |

@@ -11,6 +11,12 @@ foreach(weakening ONE_PEER ONE_ROUND NO_PULL SECOND_VOTE)
   add_test(NAME spin.fails_with_${name} COMMAND ${check} replication fails -D${weakening})
 endforeach()
 
+add_test(NAME spin.boot_mark_holds COMMAND ${check} replication holds -DMARKS)
+foreach(weakening NO_POSITION NO_BALLOT LATE_MARK FORGIVING)
+  string(TOLOWER ${weakening} name)
+  add_test(NAME spin.boot_mark_fails_with_${name} COMMAND ${check} replication fails -DMARKS -D${weakening})
+endforeach()
+
 add_test(NAME spin.roster_holds COMMAND ${check} roster holds)
 foreach(weakening ONE_CLAIM NO_EXCHANGE)
   string(TOLOWER ${weakening} name)

@@ -6,6 +6,9 @@
  * of the log, with every later term and vote forgotten; an empty disk is the shortest such prefix. One disk at
  * a time is old. Pre-votes, timers and flow control only choose among these steps, so they are left out.
  *
+ * With MARKS, a host keeps a boot mark through any restart, and a copy may resume on it until it has claimed a start.
+ * Any copy that does not lead may then fetch a better log, as a candidate does from a third site.
+ *
  * It asserts that a term has one leader, that a committed entry never changes, that every later leader has it,
  * and that it is on two disks whenever none is old, so that the next disk may be lost.
  *
@@ -14,6 +17,11 @@
  *   ONE_ROUND     take the target from the first answers
  *   NO_PULL       join without reaching the target
  *   SECOND_VOTE   vote in the adopted term
+ * And with MARKS:
+ *   NO_POSITION   compare only the ballot with the mark
+ *   NO_BALLOT     compare only the log
+ *   LATE_MARK     write the mark some time after the promise
+ *   FORGIVING     write a new mark from a disk that does not bear out the old one
  */
 
 #ifndef TERMS
@@ -38,6 +46,8 @@ typedef Copy {
   bool has_vote;
   byte rounds[3];  /* How many times each peer has answered this incarnation. */
   byte target;
+  bool is_proved;  /* Its disk bore out its mark as it started. */
+  byte mark;       /* Only with LATE_MARK. Otherwise the mark is what the disk has, whenever it has one. */
 }
 
 Copy copy[3];
@@ -51,6 +61,7 @@ byte committed_in[ENTRIES + 1];
 
 hidden byte k;
 hidden byte at;
+hidden byte had_mark, noted;
 
 #define end_of(c) (copy[c].log[copy[c].last] * (ENTRIES + 1) + copy[c].last)
 #define me copy[self]
@@ -75,6 +86,8 @@ hidden byte at;
 #else
 #define answered(round) (me.rounds[left] >= round && me.rounds[right] >= round)
 #endif
+
+#define answered_both (me.rounds[left] > 0 && me.rounds[right] > 0)
 
 #ifdef NO_PULL
 #define reached_target true
@@ -120,8 +133,42 @@ inline take_entry(source) {
   fi
 }
 
+/* A mark is one number: the ballot, and then the synced position. */
+#define POSITIONS ((TERMS + 1) * (ENTRIES + 1))
+#define disk_now ((me.term * 2 + me.voted) * POSITIONS + me.log[me.synced] * (ENTRIES + 1) + me.synced)
+#ifdef LATE_MARK
+#define mark_now me.mark
+#else
+#define mark_now disk_now
+#endif
+#ifdef FORGIVING
+#define has_mark true
+#else
+#define has_mark (me.role != recovering || me.is_proved)
+#endif
+#ifdef NO_BALLOT
+#define has_marked_ballot true
+#else
+#define has_marked_ballot (disk_now / POSITIONS == noted / POSITIONS)
+#endif
+#ifdef NO_POSITION
+#define has_marked_position true
+#else
+#define has_marked_position (disk_now % POSITIONS >= noted % POSITIONS)
+#endif
+
+inline compare_with_mark() {
+#ifdef MARKS
+  me.is_proved = had_mark && has_marked_ballot && has_marked_position
+#else
+  skip
+#endif
+}
+
 inline restart(kept) {
   restarts++;
+  had_mark = has_mark;
+  noted = mark_now;
   keep_through(kept);
   forget_role();
   me.role = recovering;
@@ -133,7 +180,8 @@ inline lose_disk(kept) {
   restart(kept);
   forgetful = self;
   me.term = me.log[me.last];
-  me.voted = false
+  me.voted = false;
+  compare_with_mark()
 }
 
 inline commit(index) {
@@ -176,6 +224,7 @@ inline talk_to(peer) {
       copy[peer].acked[self] = 0;
       adopt(copy[peer].term);
       me.rounds[peer]++;
+      me.is_proved = me.is_proved && !answered_both;
       if
       :: me.rounds[peer] == ROUNDS && end_of(peer) > me.target -> me.target = end_of(peer)
       :: else
@@ -186,6 +235,14 @@ inline talk_to(peer) {
       adopt(copy[peer].term);
       take_entry(peer)
     }
+#ifdef MARKS
+  :: d_step {  /* Fetch. Votes for a log that is changing do not count. */
+      (me.role == follower || me.role == candidate) && end_of(peer) > end_of(self) ->
+      adopt(copy[peer].term);
+      me.has_vote = false;
+      take_entry(peer)
+    }
+#endif
   fi
 }
 
@@ -217,10 +274,20 @@ end:
   :: d_step { may_commit(1) -> commit(1) }
   :: d_step { may_commit(2) -> commit(2) }
   :: d_step { forgetful == NOBODY -> assert(safe(1) && safe(2)) }
-  :: d_step { restarts < RESTARTS -> restart(me.synced) }
-  :: d_step { restarts < RESTARTS && forgetful != self -> restart(me.synced); me.role = follower }  /* Vouched. */
+  :: d_step { restarts < RESTARTS -> restart(me.synced); compare_with_mark() }
+  :: d_step { restarts < RESTARTS && forgetful != self -> restart(me.synced); me.role = follower; me.is_proved = false }  /* Vouched. */
   :: d_step { restarts < RESTARTS && (forgetful == NOBODY || forgetful == self) -> lose_disk(0) }
   :: d_step { restarts < RESTARTS && (forgetful == NOBODY || forgetful == self) && me.synced > 0 -> lose_disk(1) }
+#ifdef LATE_MARK
+  :: d_step { has_mark -> me.mark = disk_now }
+#endif
+  :: d_step {  /* Resume on the mark. */
+      me.role == recovering && me.is_proved ->
+      me.role = follower;
+      me.is_proved = false;
+      for (k : 0 .. 2) { me.rounds[k] = 0 }
+      forgetful = (forgetful == self -> NOBODY : forgetful)
+    }
   :: d_step {  /* Join. */
       me.role == recovering && answered(ROUNDS) && reached_target ->
       me.role = follower;

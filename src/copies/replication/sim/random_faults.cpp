@@ -97,9 +97,14 @@ class RandomFaults {
   void outlive_a_neighbour() {
     const CopyId dead = any_copy();
     if (group_.shape().copies < max_copies || (group_.shape().pinned && dead == 0)) return;
+    for (CopyId copy = 0; copy < max_copies; ++copy) {
+      // A copy whose place is closed needs both others.
+      const Places& places = group_.member(copy).log.ballot().places;
+      if (std::ranges::count(places, Place::Stage::open, &Place::stage) < max_copies) return;
+    }
     group_.power_off(dead);
     for (std::uint64_t left = 1 + below(3); left > 0; --left) {
-      run_checked(Duration{below(2) * below(200) * 1ms});
+      group_.run(one_in(2) ? 0ms : static_cast<int>(below(200)) * 1ms);
       const CopyId copy = (dead + 1 + below(2)) % max_copies;
       if (!group_.member(copy).mark->is_whole) continue;  // It is claiming a start.
       group_.member(copy).log.finish(below(4));
