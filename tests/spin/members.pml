@@ -5,7 +5,7 @@
  * The rules:
  *   1. Members take effect as they are appended. A change is a joint entry and then a final one, and each is appended
  *      only once the one before is committed. Under a joint entry, commits and elections need a majority of both sets.
- *   2. A copy that starts has its claim stored, and then asks those that stored it where their logs end. It joins once
+ *   2. A copy that starts has its claim stored by others, which answer with where their logs end. It joins once
  *      its own log is as good as every answer, and the answers meet every majority of each set that its log names.
  *      Its own disk is no answer, and nor is one that was empty and has not joined. A copy whose own disk was empty
  *      needs one answer more from each set, since one may be from an old disk, unless the set has no more to give.
@@ -34,7 +34,6 @@
  *   EMPTY_ANSWER     count an empty disk's answer
  *   NO_SPARE         let an empty disk do with as few answers as any other
  *   FIRST_MEMBERS    go by the members that its disk had as it started
- *   ONE_ROUND        take the target from the answers to the claim
  *   NO_PULL          join without reaching the target
  *   SECOND_VOTE      vote in the adopted term
  *   BARE_ACKS        send no claims with an acknowledgement
@@ -102,7 +101,7 @@
 #endif
 #define meets_every_majority(some, m) (!is_majority(~(some), old_set(m)) && !is_majority(~(some), new_set(m)))
 
-mtype = { follower, candidate, leader, claiming, asking };
+mtype = { follower, candidate, leader, recovering };
 
 typedef Copy {
   mtype role = follower;
@@ -115,7 +114,6 @@ typedef Copy {
   bool is_empty;
 
   byte acked[ENTRIES + 1];  /* Who has each entry, in this copy's term as leader. At 0, who has voted for it. */
-  byte claimed;             /* Who has stored its claim. */
   byte answered;
   byte target;
 #ifdef FIRST_MEMBERS
@@ -138,7 +136,7 @@ byte last_committed, committed_under;
 hidden byte k, c, at, m, some;
 
 #define me copy[self]
-#define has_joined(c) (copy[c].role != claiming && copy[c].role != asking)
+#define has_joined(c) (copy[c].role != recovering)
 #define end_of(c) (term_of(copy[c].log[copy[c].last]) * (ENTRIES + 1) + copy[c].last)
 #define my_members members_of(me.log[me.last])
 #define holders(index) (me.acked[index] | (me.synced >= index -> bit_of(self) : 0))
@@ -146,7 +144,6 @@ hidden byte k, c, at, m, some;
   (me.role == leader && index <= me.last && term_of(me.log[index]) == me.term && is_quorum(holders(index), my_members))
 #define may_append (me.role == leader && me.last < ENTRIES)
 #define members_are_committed (members_of(me.log[last_committed]) == my_members && me.log[last_committed] == committed[last_committed])
-#define my_loss (loser[losses - 1] == self -> losses - 1 : 0)
 #define may_lose (losses < LOSSES && has(LOSERS, self))
 
 #define other_losers (forgetful & ~bit_of(self))
@@ -177,7 +174,6 @@ hidden byte k, c, at, m, some;
 #define has_spare (has_spare_in(old_set(members_to_ask)) && has_spare_in(new_set(members_to_ask)))
 #endif
 #define has_heard_enough (are_enough(me.answered, members_to_ask) && (!me.is_empty || has_spare))
-#define could_do(m) (old_set(m) != 0 && are_enough(me.claimed, m))
 #ifdef EMPTY_ANSWER
 #define can_answer(c) true
 #else
@@ -239,8 +235,7 @@ inline append(members) {
 }
 
 inline start_over() {
-  me.role = claiming;
-  me.claimed = 0;
+  me.role = recovering;
   me.answered = 0;
   me.target = 0
 }
@@ -291,14 +286,6 @@ inline commit(index) {
   }
 }
 
-inline note_answer(peer) {
-  adopt(copy[peer].term);
-#ifndef BARE_ANSWERS
-  learn(self, copy[peer].claims);
-#endif
-  me.target = (end_of(peer) > me.target -> end_of(peer) : me.target)
-}
-
 inline talk_to(peer) {
   if
   :: d_step {  /* Vote. */
@@ -324,25 +311,21 @@ inline talk_to(peer) {
       skip  /* A d_step cannot end in a loop. */
     }
   :: d_step {  /* Fetch a better log. */
-      end_of(peer) > end_of(self) && (me.role == asking || has_joined(self) && me.role != leader && fetches < FETCHES) ->
+      end_of(peer) > end_of(self) && (me.role == recovering || has_joined(self) && me.role != leader && fetches < FETCHES) ->
       fetches = fetches + has_joined(self);
       adopt(copy[peer].term);
       forget_role();
       take_entry(peer)
     }
-  :: d_step {  /* Have the claim stored. */
-      peer != self && me.role == claiming && !has(me.claimed, peer) && can_answer(peer) ->
+  :: d_step {  /* Have the claim stored, and hear where that log ends. */
+      peer != self && me.role == recovering && !has(me.answered, peer) && can_answer(peer) ->
       learn(peer, me.claims);
-      me.claimed = me.claimed | bit_of(peer);
-#ifdef ONE_ROUND
-      me.answered = me.claimed;
-      note_answer(peer)
+      adopt(copy[peer].term);
+#ifndef BARE_ANSWERS
+      learn(self, copy[peer].claims);
 #endif
-    }
-  :: d_step {  /* Ask where its log ends. */
-      me.role == asking && has(me.claimed & ~me.answered, peer) && can_answer(peer) && has(copy[peer].claims, my_loss) ->
       me.answered = me.answered | bit_of(peer);
-      note_answer(peer)
+      me.target = (end_of(peer) > me.target -> end_of(peer) : me.target)
     }
   :: put_back(peer, 1)
 #if ENTRIES > 1
@@ -440,9 +423,8 @@ end:
       me.is_empty = true
     }
 #endif
-  :: d_step { me.role == claiming && (could_do(AT_FIRST) || could_do(AT_SECOND) || could_do(AT_THIRD)) -> me.role = asking }
   :: d_step {  /* Join. */
-      me.role == asking && has_heard_enough && reached_target ->
+      me.role == recovering && has_heard_enough && reached_target ->
       start_over();
       me.role = follower;
       me.is_empty = false;
