@@ -271,6 +271,7 @@ void Host::open(ShardId shard) {
   if (volume.origin == replication::Origin::vouched) replica.origin = volume.origin;
   if (volume.origin != replication::Origin::empty) volume.origin = replication::Origin::restarted;
   replica.copy = volume.copy;
+  replica.may_lead = id_ >= plan_.cluster.nodes.size() || plan_.cluster.nodes[id_].leads;
   replica.boot_mark = &boot_marks_[shard];
   replica.seed = timeline_.number();
   thread.worker.add(spec, *copy.log, replica);

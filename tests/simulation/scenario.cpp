@@ -107,6 +107,9 @@ Scenario make_scenario(std::uint64_t seed) {
 
   std::vector<NodeSpec> named(nodes);
   for (NodeId node = 0; node < nodes; ++node) named[node].name = fmt::format("node{}", node);
+  const auto is_pinned_last = [&](const FederateDecl& federate) { return federate.pin == nodes - 1; };
+  if (seed % 5 == 2 && nodes >= 3 && std::ranges::none_of(federation.federates, is_pinned_last))
+    named.back().leads = false;
   const Cluster cluster{.nodes = std::move(named),
                         .copies = has_spares ? 3 : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);

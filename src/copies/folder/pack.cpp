@@ -56,6 +56,7 @@ std::uint64_t fingerprint_without_names(const Plan& plan) {
   cover(plan.plain_math);
   for (const NodeSpec& node : whole.nodes) {
     if (!node.rack.empty()) cover(node.name + '/' + node.rack);
+    if (!node.leads) cover(node.name + " leads nothing");
   }
   return sum;
 }

@@ -213,6 +213,7 @@ void WorkerThread::add(const StoredCopy& copy) {
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   replica.copy = copy.copy;
+  replica.may_lead = around_.station.spec_of(self_.node).leads;
   if (around_.boot_marks != nullptr) replica.boot_mark = around_.boot_marks->of(copy.spec->id);
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
