@@ -144,7 +144,11 @@ hidden byte k, c, at, m, some;
   (me.role == leader && index <= me.last && term_of(me.log[index]) == me.term && is_quorum(holders(index), my_members))
 #define may_append (me.role == leader && me.last < ENTRIES)
 #define members_are_committed (members_of(me.log[last_committed]) == my_members && me.log[last_committed] == committed[last_committed])
+#ifdef REUSED_NAME
+#define may_lose (losses == 1 && has(LOSERS, self))  /* After the deletion, which shortens the search. */
+#else
 #define may_lose (losses < LOSSES && has(LOSERS, self))
+#endif
 
 #define other_losers (forgetful & ~bit_of(self))
 #ifdef MIXED
@@ -418,7 +422,7 @@ end:
     }
 #ifdef REUSED_NAME
   :: d_step {
-      may_lose && members_of(committed[last_committed]) == AT_SECOND && !has(SECOND, self) ->
+      losses == 0 && self == 1 && members_of(committed[last_committed]) == AT_SECOND && !has(SECOND, self) ->
       come_back_with(self, 0);
       me.is_empty = true
     }

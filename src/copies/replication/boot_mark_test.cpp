@@ -48,6 +48,14 @@ TEST_F(BootMarks, AndBothCopiesHoweverOftenTheyCrash) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(BootMarks, AndCopiesThatHaveNeverClaimedAStart) {
+  group.start_all(Origin::vouched);
+  ASSERT_TRUE(commits());
+  kill(0);
+  crash_and_start(1);
+  EXPECT_TRUE(commits()) << detail(1);
+}
+
 TEST_F(BootMarks, AreNotUsedWhileBothPeersAnswer) {
   found();
   const StartNumber before = start_of_copy(1);

@@ -147,7 +147,9 @@ class Local {
   /// From now on it is as if this process had only just started.
   void leave();
   /// From now on it goes by its own number in the roster.
-  void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
+  void join() { start_ = last_start(); }
+  /// A copy that was vouched for at its first start has claimed none, and goes by 1.
+  [[nodiscard]] StartNumber last_start() const { return std::max<StartNumber>(roster()[settings_.self], 1); }
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 

@@ -452,7 +452,7 @@ bool Recovery::must_claim() const {
 bool Recovery::is_outdated() const {
   const CopyId self = local_.settings().self;
   const auto knows_a_later_start = [&](const Peer& peer) {
-    return peer.latest && peer.latest->roster[self] > local_.roster()[self];
+    return peer.latest && peer.latest->roster[self] > local_.last_start();
   };
   return !has_claimed() &&
          (local_.marker().found_it_short() || std::ranges::any_of(peers_, knows_a_later_start));
