@@ -3,6 +3,7 @@
 import re
 import signal
 import socket
+import tempfile
 import unittest
 
 from scratch import BUILD, SOURCE, ScratchTest
@@ -19,7 +20,9 @@ class Service:
         self.socket.bind(str(address))
         command = re.search("^ExecStart=(.*)", UNIT, re.M)[1].replace("%i", name)
         command = command.replace("$TAGWARDEN_ARGUMENTS", re.search("^Environment=.*?=(.*)", UNIT, re.M)[1])
-        self.process = test.start(command.replace(" /", " ./"), NOTIFY_SOCKET=str(address))
+        runtime = test.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))  # As after a boot.
+        self.process = test.start(command.replace(" /", " ./"), NOTIFY_SOCKET=str(address),
+                                  RUNTIME_DIRECTORY=runtime)
 
     def hear(self, timeout=120):
         self.socket.settimeout(timeout)
