@@ -37,6 +37,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
+| [Shedding](shedding.md) | Why did an overloaded host depose its leaders, and which ticks may be left out? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |
@@ -90,6 +91,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Lateness](lateness.md) | Why does a shard that falls behind stay behind, and what does catching up cost? |
 | [Punctual work first](punctual-first.md) | How are timeouts kept cheap, and a surge or a guest kept from sinking the rest? |
 | [Stalls](stalls.md) | Why did a short stall leave the port late for seconds? |
+| [A grid for entries](grid.md) | Can one rule say when to seal, and how many entries may lateness make? |
 | [One cycle](cycle.md), and [sealing](sealing.md) before it | How long do ticks and a batch gather? |
 | [The cost of a commit](cost-of-a-commit.md) | Where do the nodes' cores go, and how much slack may be spent on fewer commits? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |
@@ -507,6 +509,7 @@ None of these is in the tree.
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |
 | Work waits until only a takeover's planned time is left | 2725b94b | a37c4502 | [It added 4 ms to the worst lag in a takeover](cost-of-a-commit.md#fewer-commits) |
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
+| A strict grid for entries | 9c7d953d | 095aa5c8 | [It spent a takeover's slack for 1 to 4% of the cores](grid.md#the-options) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |
 - [Checking releases: an oracle that knows only what `apply` said](checking-releases.md)
