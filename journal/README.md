@@ -34,6 +34,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [The heir](heir.md) | How is a late leader replaced within the slack, with no storm of false alarms? |
 | [The last misses](last-misses.md) | Why did a takeover or a planned change still cost a few decisions? |
+| [Allowances](allowances.md) | Who pays when a reader stays away, and how do subscribers come and go with no stop? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
@@ -353,6 +354,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The black box kept steps that were never committed](bug-black-box-kept-uncommitted-steps.md)
 - [The bridge was ready too soon, and kept its first password](bug-bridge-judges-its-broker-once.md)
 - [A change or a restore forgot a tariff's common tag](bug-change-forgets-common-tags.md)
+- [One small disk halted every shard after `apply --stop`](bug-apply-stop-without-room.md)
 - [A change just before a common tag mixed two releases](bug-change-before-common-tag.md)
 - [A change forgot when a seat's tenure or a former spare began](bug-change-forgets-when-a-member-began.md)
 - [Every clock leapt to a tenure that began far ahead](bug-clocks-leap-to-a-tenure.md)

@@ -1,6 +1,6 @@
 # One absent reader or waiting ledger stopped every brake of a shard
 
-**Both are open. The fix below was [undone](#why-it-was-undone), with its tests.** Only the changes to `status` and `why` stay.
+**[Allowances](allowances.md) now let the file choose for the reader, and the ledger's case is open. The fix below was [undone](#why-it-was-undone), with its tests.** Only the changes to `status` and `why` stay.
 
 **Found by** a model testing under load from outside, as `absent-reader-stops-brakes`, and by one testing the fence, as `waiting-ledger-stops-remote-guard`.
 

@@ -1,6 +1,6 @@
 # Failovers at the disk's limit filled every disk
 
-**Found by** a model testing full disks from outside, as `failovers-fill-disk-for-good`.
+**Found by** a model testing full disks from outside, as `failovers-fill-disk-for-good`. What it left is fixed by [a logged hold](allowances.md#the-two-failover-bugs).
 
 **How it showed.** A federate with a timer and an input wrote 10 MB/s for an absent subscriber, until it was held at the limit of three disks of 160 MiB. Each restart of its leader then took about 11 MiB more.
 After three to five, every disk was full, and the shard committed nothing even after the reader's return. It showed both with and without [holding back only what fills a disk](bug-backlog-stops-brakes.md).

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "tagwarden/bytes.hpp"
+#include "tagwarden/message_gap.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
 
@@ -152,6 +153,7 @@ struct Delivery {
   bool tardy = false;  // It came after the sink had closed its tag.
   ByteView payload;
   Duration deadline = forever;  // For a sink that has to wait before it can act.
+  MessageGap gap{};
 };
 
 struct DriverContext {

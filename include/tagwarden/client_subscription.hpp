@@ -9,6 +9,7 @@
 
 #include "tagwarden/client_seat.hpp"
 #include "tagwarden/codec.hpp"
+#include "tagwarden/message_gap.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
 
@@ -41,7 +42,8 @@ struct Received {
 struct SubscriptionOptions {
   /// Patterns such as "ledger.statement" or "guard[0..99].brake". Give these or `durable`.
   std::vector<std::string> ports;
-  /// A subscriber in the federation file. It starts after what it last acknowledged, and misses nothing.
+  /// A subscriber in the federation file. It starts after what it last acknowledged, and misses nothing
+  /// unless the file allows it a gap.
   std::string durable;
   /// Start here. It comes from Subscription::cursor() of a subscription to the same ports.
   std::string cursor;
@@ -92,6 +94,10 @@ class Subscription {
   /// Waits as `next` does, and shows up to `most` of the messages that have come. The place stays before
   /// them.
   virtual std::vector<Received> peek(std::size_t most, Duration wait) = 0;
+
+  /// For a durable subscriber with `when_full = "gap"`: what was dropped before its place, since the last
+  /// call.
+  virtual MessageGap take_gap() { return {}; }
 };
 
 }  // namespace tw

@@ -36,6 +36,7 @@ struct Delivery {
   Duration lag{};      // Local time less the tag's, or more if the message is really older.
   bool stale = false;  // The sink has a deadline, and `lag` is past it.
   bool tardy = false;  // It came after the sink had closed its tag.
+  MessageGap gap{};    // What was dropped for this sink since its last message.
 
   const T& operator*() const { return value; }
   const T* operator->() const { return &value; }
@@ -70,7 +71,7 @@ class Deliveries {
     callbacks_[port.position].call = [callback](const abi::Delivery& got, std::string_view sink,
                                                 std::string_view input) mutable {
       callback(Delivery<T>{from_bytes<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
-                           got.tardy});
+                           got.tardy, got.gap});
     };
   }
 

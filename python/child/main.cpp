@@ -130,7 +130,8 @@ class Server {
                                take_one<module::OwnIdentity>(in).view()));
       case Call::deliver: {
         abi::Delivery got;
-        module::take_all(in, got.port, got.slot, got.tag, got.lag, got.stale, got.tardy, got.deadline);
+        module::take_all(in, got.port, got.slot, got.tag, got.lag, got.stale, got.tardy, got.deadline,
+                         got.gap);
         got.payload = in;
         return instance.deliver(got);
       }

@@ -5,6 +5,7 @@
 #include "base/python_hooks.hpp"
 #include "native/calls.hpp"
 #include "native/declaration.hpp"
+#include "native/gap.hpp"
 
 namespace tw::python {
 namespace {
@@ -38,7 +39,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
       stale_ = got.stale || lag > got.deadline;
       call(handler.function, self_,
            delivery_type_(value, name_, declared_.info.inputs[got.port].name, got.slot, got.tag, lag, stale_,
-                          got.tardy));
+                          got.tardy, gap_of(got.gap)));
     });
   }
 

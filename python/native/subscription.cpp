@@ -1,5 +1,6 @@
 #include "client/alarm.hpp"
 #include "native/client.hpp"
+#include "native/gap.hpp"
 #include "native/message.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -65,6 +66,7 @@ class PythonSubscription {
     return ports_;
   }
   [[nodiscard]] std::string cursor() { return intact()->cursor(); }
+  py::object take_gap() { return gap_of(settled()->take_gap()); }
   void acknowledge() { intact()->acknowledge(); }
   void flush() {
     interruptibly([subscription = subscription_.get()] { subscription->flush(); });
@@ -160,6 +162,7 @@ void bind_subscription(py::module_& core) {
       .def("ended", &PythonSubscription::ended)
       .def("ports", &PythonSubscription::ports)
       .def("cursor", &PythonSubscription::cursor)
+      .def("take_gap", &PythonSubscription::take_gap)
       .def("acknowledge", &PythonSubscription::acknowledge)
       .def("flush", &PythonSubscription::flush)
       .def("close", &PythonSubscription::close);

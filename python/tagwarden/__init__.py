@@ -10,6 +10,7 @@ from .presence import Presence, Sign
 from .publisher import Port, Publisher
 from .reactions import after_replies, on, on_any, on_tardy
 from .seat import Seat
+from .gap import Gap
 from .sink import Delivery, Sink
 from .spool import Spool
 from .subscription import Message, Subscription
@@ -23,7 +24,7 @@ __all__ = [
     "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull", "Spool",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "ReplayIncomplete", "Unavailable",
-    "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",
+    "Federate", "Saved", "Tardy", "Sink", "Delivery", "Gap", "after_replies", "on", "on_any", "on_tardy",
     "Action", "Input", "Output", "ReplyInput", "Timer", "WideInput", "WideOutput", "WideReplyInput",
     "Tag", "forever", "ms", "never", "second", "us",
     "AnyJson", "Duration", "Length", "f32", "f64", "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64",

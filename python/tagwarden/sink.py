@@ -3,6 +3,7 @@
 from typing import ClassVar, Generic, NamedTuple, TypeVar
 
 from . import _core
+from .gap import Gap
 from .time import Tag
 
 T = TypeVar("T")
@@ -17,6 +18,7 @@ class Delivery(NamedTuple, Generic[T]):
     lag: int  # Local time less the tag's.
     stale: bool  # The sink has a deadline, and `lag` is past it.
     tardy: bool  # It came after the sink had closed its tag.
+    gap: Gap | None = None  # What was dropped for this sink since its last message.
 
     @property
     def id(self) -> str:

@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _core
 from ._scope import Scoped
+from .gap import Gap
 from .time import forever, wait_of
 
 T = TypeVar("T")
@@ -83,6 +84,10 @@ class Subscription(Scoped, Generic[T]):
     def cursor(self) -> str:
         """The place just after the last message that was given out."""
         return self._core.cursor()
+
+    def take_gap(self) -> Gap | None:
+        """What was dropped before the messages that were given out since the last call, if the file allows it."""
+        return self._core.take_gap()
 
     def acknowledge(self) -> None:
         """For a durable subscriber: all that was given out is dealt with. It does not wait."""

@@ -192,7 +192,8 @@ class BacklogTest(unittest.TestCase):
     def test_such_a_module_takes_a_stop_that_adds_a_subscriber(self):
         self.deploy_while_a_carrier_is_silent({"bill.py": MODULE.format(top=ONCE, cents=100)}, {})
         self.cluster.start().close()
-        self.cluster.file.write_text(FILE + 'subscriber.audit.from = "billing.total"')
+        self.cluster.file.write_text(FILE + 'subscriber.audit.from = "billing.total"\n'
+                                     'retention.incident_quota = "128MiB"')
         self.cluster.apply("--stop")
         with self.cluster.connect() as client:
             self.expect_totals(client, [100, 200, 300])

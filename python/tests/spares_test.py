@@ -28,6 +28,8 @@ class Account(tw.Federate):
         self.state -= fee
         self.balance.set(self.state)
 """
+NEEDS_A_STOP = 'subscriber.more.from = "fees"\nretention.incident_quota = "128MiB"'
+
 FILE = """
 module = "accounts.py"
 ingress.fees = {}
@@ -79,7 +81,7 @@ class SparesTest(unittest.TestCase):
         self.write("500,true")
         self.assertIn("account[C2] is in use", self.apply()["obstacles"][0])
         self.write("500,", "30,")
-        self.cluster.file.write_text('subscriber.more.from = "fees"' + FILE)
+        self.cluster.file.write_text(NEEDS_A_STOP + FILE)
         self.assertEqual(self.apply("--stop")["result"], "in force")
         self.expect_after_a_fee(C1=97, C2=498, C3=29)
         self.command("stop")
@@ -94,7 +96,7 @@ class SparesTest(unittest.TestCase):
         self.write("500,")
         self.assertEqual(self.apply()["result"], "in force")
         self.expect_after_a_fee(C1=98, C2=499)
-        self.cluster.file.write_text('subscriber.more.from = "fees"' + FILE)
+        self.cluster.file.write_text(NEEDS_A_STOP + FILE)
         self.assertEqual(self.apply("--stop")["result"], "in force")
         self.expect_after_a_fee(C1=97, C2=498)
         self.command("stop")

@@ -385,7 +385,7 @@ class DeploymentTest(Rig):
     def test_a_stop_lists_what_it_really_dropped(self):
         self.begin(more='[subscriber.books]\nfrom = "gate.out"\n')
         self.ask("publish", "gate", lines=[0] * 500)
-        change = json.loads(self.apply("--stop", "--drop-messages=books", "--json"))["change"]
+        change = json.loads(self.apply("--stop", "--drop-messages=books", "--json", guards=3))["change"]
         self.assertEqual([(loss["name"], loss["messages"]) for loss in change["losses"]], [("books", 500)])
         self.assertTrue(change["made"])
         self.assertGreater(change["stop"]["time_ns"], 0)

@@ -15,7 +15,7 @@ subscriber.readings.from = "other.out"
 connect = [{ from = "scale.out", to = "ledger.move" }, { from = "ledger.out", to = "printer.move" }]
 """
 
-NEEDS_A_STOP = 'subscriber.bills.from = "ledger.out"\n'
+NEEDS_A_STOP = 'subscriber.bills.from = "ledger.out"\nretention.incident_quota = "128MiB"\n'
 
 LEDGER = """
 import tagwarden as tw

@@ -170,7 +170,7 @@ TEST_F(EditedNodes, ANodeThatWaitsToBeAddedOutlastsAnApplyWithAStop) {
   edit({3}, {});
   start_host(3);
   nodes_[3]->await_text("waits to be added");
-  write("books.toml", fmt::format("module = \"{}\"\n{}subscriber.audit.from = \"ledger.balance\"\n", module_,
+  write("books.toml", fmt::format("module = \"{}\"\n{}retention.incident_quota = \"128MiB\"\n", module_,
                                   three_ledgers));
   Program& change = start({"apply", "books.toml", "--cluster=cluster-of-0.toml", "--stop", "--timeout=60s"});
   ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
@@ -255,7 +255,7 @@ TEST_F(EditedNodes, AnApplyWithAStopPlansForTheNodesInForce) {
   edit({3}, {0});
   start_host(3);
   const std::string more = fmt::format("module = \"{}\"\n{}", module_, three_ledgers);
-  write("more.toml", more + "subscriber.audit.from = \"ledger.balance\"\n");
+  write("more.toml", more + "retention.incident_quota = \"128MiB\"\n");
   Program& both = command({"apply", "more.toml", "--stop"});
   EXPECT_EQ(both.exit_code(), 2);
   EXPECT_THAT(both.out(), HasSubstr("not added or retired in a stop"));

@@ -304,7 +304,8 @@ TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
 
 /// A source for an absent subscriber is held at the limit of its disks, and its leader is killed again and
 /// again.
-void expect_failovers_to_leave_room(std::uint32_t copies, std::string_view guard) {
+void expect_failovers_to_leave_room(std::uint32_t copies, std::string_view guard,
+                                    bool leader_has_room = false) {
   FencedSite site{"[federate.lidar]\ntype = \"Counter\"\ntimers.tick.period = \"1ms\"\n" +
                       fmt::format("[federate.brake]\ntype = \"FencedGuard\"\n{}\n", guard) +
                       wire("lidar.chatter", "brake.in") +
@@ -312,7 +313,7 @@ void expect_failovers_to_leave_room(std::uint32_t copies, std::string_view guard
                       "[[together]]\nfederates = [\"lidar\", \"brake\"]\n",
                   copies};
   site.run_until(3s);
-  for (const WorkerAddress& copy : site.plan().shards[0].copies)
+  for (const WorkerAddress& copy : std::span{site.plan().shards[0].copies}.subspan(leader_has_room ? 1 : 0))
     site.host(copy.node).volumes().at(0).disk.set_capacity(last_reserve);
   site.run_until(8s);
   const protocol::ShardStatus held = site.status_of("brake");
@@ -331,6 +332,28 @@ void expect_failovers_to_leave_room(std::uint32_t copies, std::string_view guard
 
 TEST(Fence, FailoversAtTheLimitOfADiskUseNoMoreOfIt) {
   expect_failovers_to_leave_room(3, "maxwait = \"20ms\"");
+}
+
+TEST(Fence, NorDoFailoversOfALeaderWhoseOwnDiskHasRoom) {
+  expect_failovers_to_leave_room(3, "maxwait = \"20ms\"", true);
+}
+
+TEST(Fence, NorDoRestartsOfAReceiverThatHoldsItsLink) {
+  FencedSite site{federate("feed", "Counter", 0, "timers.tick.period = \"1ms\"") + door(1) +
+                  federate("ledger", "Join", 1) + wire("feed.chatter", "ledger.in") +
+                  wire("door", "ledger.gate")};
+  site.run_until(10s);
+  const std::uint64_t held = site.status_of("ledger").stored_bytes;
+  ASSERT_GE(held, fence_quota);
+  for (int round = 0; round < 4; ++round) {
+    site.kill(1);
+    site.run_for(2s);
+    site.start_all();
+    site.run_for(2s);
+  }
+  EXPECT_LT(site.status_of("ledger").stored_bytes, held + fence_quota / 8);
+  site.end_door();
+  site.expect_well();
 }
 
 TEST(Fence, NorDoRestartsOfAnOnlyCopy) { expect_failovers_to_leave_room(1, "maxwait = \"20ms\""); }

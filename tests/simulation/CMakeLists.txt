@@ -24,14 +24,16 @@ endif()
 add_test(NAME simulation.seeds COMMAND tagwarden-sim --seeds 1..${seeds} --jobs ${cores})
 math(EXPR last_cramped "1000000 + ${seeds} / 5")
 add_test(NAME simulation.cramped COMMAND tagwarden-sim --seeds 1000000..${last_cramped} --jobs ${cores} ${patiently})
+math(EXPR last_allowance "4500000 + ${seeds} / 10")
+add_test(NAME simulation.allowances COMMAND tagwarden-sim --seeds 4500000..${last_allowance} --jobs ${cores} ${patiently})
 math(EXPR last_lost "1000000000 + ${seeds} / 20")
 add_test(NAME simulation.lost_nodes COMMAND tagwarden-sim --seeds 1000000000..${last_lost} --jobs ${cores})
 math(EXPR last_edited "2000000000 + ${seeds} / 20")
 add_test(NAME simulation.node_edits COMMAND tagwarden-sim --seeds 2000000000..${last_edited} --jobs ${cores})
 math(EXPR last_fleet "5000000 + ${seeds} / 3")
 add_test(NAME simulation.fleet COMMAND tagwarden-sim --seeds 5000000..${last_fleet} --jobs ${cores})
-set_tests_properties(simulation.seeds simulation.cramped simulation.fleet simulation.lost_nodes simulation.node_edits
-                     PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+set_tests_properties(simulation.seeds simulation.cramped simulation.allowances simulation.fleet simulation.lost_nodes
+                     simulation.node_edits                      PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 # Its disks give a busy log in small pieces, and a copy must move all the same.
 add_test(NAME simulation.move_of_busy_log COMMAND tagwarden-sim --seeds 2007700050 --jobs 1)
 set_tests_properties(simulation.move_of_busy_log PROPERTIES TIMEOUT 1800)

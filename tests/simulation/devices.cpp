@@ -44,6 +44,7 @@ class AttachedInstance final : public abi::Instance {
   void deliver(const abi::Delivery& given) override {
     devices_.calls.insert({id_, given.tag.time, release_});
     throw_if_failing();
+    if (given.gap) devices_.gaps.emplace(id_, given.gap);
     const Devices::Delivery delivery{id_,       given.port,  given.slot,
                                      given.tag, given.tardy, fingerprint(given.payload)};
     if (!devices_.deliveries.emplace(delivery, devices_.timeline->now()).second)

@@ -49,7 +49,8 @@ struct Devices {
   const sim::Timeline* timeline = nullptr;
   std::function<std::vector<Time>()> read_clocks;
   std::multimap<std::pair<FederateId, Tag>, Reaction> reactions;
-  std::map<Delivery, Time> deliveries;  // When each first came.
+  std::map<Delivery, Time> deliveries;         // When each first came.
+  std::multimap<FederateId, MessageGap> gaps;  // That each sink was told of.
   std::uint64_t repeated_deliveries = 0;
   std::map<FederateId, Tag> furthest;
   std::set<FederateId> failing;  // Their code throws for now.

@@ -67,12 +67,40 @@ void check_contents(World& world) {
   }
 }
 
+/// For each sink, the last entry that a cut has covered.
+std::map<FederateId, Index> find_cuts(const ShardSpec& shard, const History& history) {
+  std::map<FederateId, Index> cuts;
+  for (const Written& written : history.entries) {
+    history::scan_batch(*written.entry.payload, [&](const history::Cut& cut) {
+      if (cut.reader.kind == history::ReaderId::Kind::sink)
+        cuts[shard.federates[cut.reader.position].id] = cut.through;
+    });
+  }
+  return cuts;
+}
+
+/// The sink has been given a later message, so it must have been told.
+void check_gap(World& world, const FederateSpec& sink, const std::vector<Tag>& missed) {
+  const auto [first, end] = world.devices.gaps.equal_range(sink.id);
+  for (const Tag tag : missed) {
+    if (std::none_of(first, end,
+                     [tag](const auto& gap) { return gap.second.first <= tag && tag <= gap.second.last; }))
+      world.outcome.fail("P2 sinks", "{} was not told that it missed {}", sink.name, to_text(tag));
+  }
+  world.count("checked: messages in the gaps of sinks", missed.size());
+}
+
 void check_sinks(World& world, const std::vector<History>& histories, bool stopped) {
   std::map<Devices::Delivery, Time> unexplained = world.devices.deliveries;
   for (const ShardSpec& shard : world.shards()) {
+    std::map<FederateId, Index> cuts = find_cuts(shard, histories[shard.id]);
+    std::map<FederateId, std::vector<Tag>> missed;
     for (const Written& written : histories[shard.id].entries) {
       scan_deliveries(shard, written, [&](const FederateSpec& sink, const Devices::Delivery& delivery) {
         const auto given = unexplained.extract(delivery);
+        if (!given && sink.allowance.gaps && written.entry.index <= cuts[sink.id])
+          return missed[sink.id].push_back(delivery.tag);
+        if (given && missed.contains(sink.id)) check_gap(world, sink, missed.extract(sink.id).mapped());
         if (!given && stopped)
           world.outcome.fail("P2 sinks", "{} never got its message for {}", sink.name, to_text(delivery.tag));
         if (!given || given.mapped() >= written.safe_at) return;

@@ -1,4 +1,5 @@
 #include "simulation/releaser.hpp"
+#include "simulation/allowances.hpp"
 
 #include "apply/billing.hpp"
 #include "apply/mending.hpp"
@@ -109,6 +110,7 @@ class Applier final : private Desk, private apply::HarmWatch {
   apply::Outcome deploy(const File& file) {
     const Plan& stored = world_.cluster.plan();
     Plan wanted = stored;
+    edit_guests(world_, wanted);
     apply::Code code;
     std::vector<TypeCode> first;
     std::set<CodeId> modules;

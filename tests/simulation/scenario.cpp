@@ -7,6 +7,7 @@
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
 #include "shard/retain/room.hpp"
+#include "simulation/allowances.hpp"
 #include "simulation/fleet.hpp"
 #include "storage/sim/sim_runner.hpp"
 #include "tagwarden/describe.hpp"
@@ -134,6 +135,7 @@ Scenario make_scenario(std::uint64_t seed) {
   if (reserve != 0) scenario.disk_capacity = reserve + 4 * room_bytes;
   if (cramped) scenario.fence_lead = dice.pick({200ms, 1000ms});
   if (seed % 4 == 3) pass_some_off_as_python(scenario);
+  add_allowances(scenario, seed);
   return scenario;
 }
 

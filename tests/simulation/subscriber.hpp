@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/allowances.hpp"
 #include "simulation/client.hpp"
 
 namespace tw::simulation {
@@ -10,7 +11,7 @@ class Subscriber final : public Client {
   Subscriber(World& world, ShardId shard, SubscriberSpec spec);
 
   [[nodiscard]] bool satisfied(Index committed) const override {
-    return cursor_ && cursor_->index > committed;
+    return is_guest(spec_) || (cursor_ && cursor_->index > committed);
   }
   void check(const History& history) override;
 
@@ -23,12 +24,21 @@ class Subscriber final : public Client {
     std::vector<std::pair<Time, protocol::Message>> messages;
   };
 
+  struct Gap {
+    Time time{};
+    history::Cursor cursor;  // Where it was.
+    protocol::Skipped told;
+  };
+
   void on_connected() override;
   void on_reply(const protocol::Reply& reply) override;
   bool on_tick() override;
 
   void on_subscribed(history::Cursor from);
   void check(const Stretch& stretch, const History& history);
+  void check(const Gap& gap, const History& history);
+  /// How many of its messages are before the cursor.
+  [[nodiscard]] std::ptrdiff_t count_before(history::Cursor cursor, const History& history) const;
   [[nodiscard]] bool durable() const { return !spec_.name.empty(); }
   void fail(const char* checker, const std::string& what);
 
@@ -38,6 +48,7 @@ class Subscriber final : public Client {
   std::optional<history::Cursor> cursor_;
   history::Cursor acknowledged_;
   std::vector<Stretch> stretches_;
+  std::vector<Gap> gaps_;
 };
 
 }  // namespace tw::simulation

@@ -102,7 +102,7 @@ class DriverTest(unittest.TestCase):
                 yield False
             file = self.data / "port" / "next.toml"
             file.write_text(file.with_name("federation.toml").read_text()
-                            + '[subscriber.more]\nfrom = "ledger.statement"\n')
+                            + '[retention]\nincident_quota = "128MiB"\n')
             subprocess.run([TAGWARDEN, "apply", file, "--stop", "--timeout=90s", "--cluster",
                             next(self.data.rglob("cluster.toml"))], stdout=subprocess.DEVNULL, check=False)
             last = self.printed().count("\n") + 3

@@ -205,7 +205,18 @@ Expected Hub::ask(protocol::Question question) {
 
 protocol::Ports Hub::find_ports(const protocol::Question& question, const Schema* expected,
                                 const Facts& facts) {
-  auto found = ask<protocol::Ports>(question);
+  protocol::Ports found;
+  try {
+    found = ask<protocol::Ports>(question);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError&) {
+    // Its own node may not have heard that an `apply` has added that subscriber.
+    if (!std::holds_alternative<protocol::FindSubscriber>(question)) throw;
+    std::vector<protocol::Ports> others = ask_keepers_of_names(*this, question);
+    if (others.empty()) throw;
+    found = std::move(others.front());
+  }
   std::vector<bool> checked(std::min(found.schemas.size(), found.facts.size()));
   for (const protocol::PortEntry& port : found.ports) {
     if (port.shard >= topology().shards.size() || port.schema >= checked.size()) {

@@ -35,7 +35,8 @@ std::optional<std::string> find_name_unknown_to(const protocol::Ports& found, co
   return unknown;
 }
 
-/// The answers of the hub's own node, and of those that may lead the shard with the table of names.
+}  // namespace
+
 std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question) {
   const std::vector<protocol::ShardEntry>& shards = hub.topology().shards;
   const protocol::ShardEntry keeper = hub.run([&] { return shards.at(decider_among(shards)); });
@@ -46,16 +47,16 @@ std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Ques
   for (const NodeId node : nodes)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
   canvass(hub, errands, std::min<Duration>(hub.options().timeout, std::chrono::seconds{2}));
-  std::vector<protocol::Ports> answers{hub.find_ports(question, nullptr, {})};
+  std::vector<protocol::Ports> answers;
   for (const Errand& errand : errands) {
     if (!errand.answer) continue;
     auto answer = from_bytes<protocol::Answer>(*errand.answer);
-    if (auto* ports = std::get_if<protocol::Ports>(&answer)) answers.push_back(std::move(*ports));
+    auto* ports = std::get_if<protocol::Ports>(&answer);
+    if (ports != nullptr && ports->generation == hub.topology().generation)
+      answers.push_back(std::move(*ports));
   }
   return answers;
 }
-
-}  // namespace
 
 void require_known_names(Hub& hub, const protocol::Question& question, const protocol::Ports& found,
                          const Facts& declared) {
@@ -66,7 +67,9 @@ void require_known_names(Hub& hub, const protocol::Question& question, const pro
   for (const Instant deadline = instant_in(hub.options().timeout); steady_now() < deadline;
        std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
     std::optional<std::string> refusal;
-    for (const protocol::Ports& answer : ask_keepers_of_names(hub, question)) {
+    std::vector<protocol::Ports> answers = ask_keepers_of_names(hub, question);
+    answers.push_back(hub.find_ports(question, nullptr, {}));
+    for (const protocol::Ports& answer : answers) {
       std::optional<std::string> lacking = find_name_unknown_to(answer, own);
       if (!lacking) return;
       if (answer.has_all_names) refusal = std::move(lacking);

@@ -9,4 +9,7 @@ namespace tw::client {
 void require_known_names(Hub& hub, const protocol::Question& question, const protocol::Ports& found,
                          const Facts& declared);
 
+/// The answers of the nodes that may lead the shard which decides names and settings.
+std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question);
+
 }  // namespace tw::client

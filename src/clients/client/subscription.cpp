@@ -122,6 +122,7 @@ class ShardSubscription final : public PiecemealSubscription {
     std::unique_lock lock = enter();
     if (!await_message(lock, wait)) return messages;
     for (auto arrival = arrivals_.begin(); arrival != arrivals_.end() && messages.size() < most; ++arrival) {
+      if (arrival->gap) break;
       ByteView rest = ByteView{arrival->messages}.subspan(arrival->read);
       while (!rest.empty() && messages.size() < most)
         messages.push_back(received(*arrival, protocol::take_message(rest)));
@@ -137,6 +138,11 @@ class ShardSubscription final : public PiecemealSubscription {
   [[nodiscard]] std::string cursor() const override {
     const std::unique_lock lock = enter();
     return cursor_text(fingerprint_, taken_);
+  }
+
+  MessageGap take_gap() override {
+    const std::unique_lock lock = enter();
+    return std::exchange(gap_, {});
   }
 
   void acknowledge() override {
@@ -428,6 +434,7 @@ class ShardSubscription final : public PiecemealSubscription {
     const Arrival& arrival = arrivals_.front();
     ShardFeed& lane = *arrival.lane;
     if (!lane.is_former) taken_[index_of(lane)] = arrival.after;
+    gap_.add(arrival.gap);
     lane.queued_bytes -= arrival.bytes();
     arrivals_.pop_front();
     if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
@@ -515,6 +522,7 @@ class ShardSubscription final : public PiecemealSubscription {
     std::visit(
         Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
                    [&](protocol::Acknowledged& acknowledged) { on_acknowledged(lane, acknowledged.cursor); },
+                   [&](protocol::Skipped& skipped) { on_skipped(lane, skipped); },
                    [&](protocol::Refused& refused) {
                      if (refused.temporary) {
                        temporary_refusal_ = refused.reason;
@@ -537,6 +545,19 @@ class ShardSubscription final : public PiecemealSubscription {
     temporary_refusal_.clear();
     lane.acknowledging = false;
     send_acknowledgement(lane);
+  }
+
+  void on_skipped(ShardFeed& lane, const protocol::Skipped& skipped) {
+    if (lane.ended || skipped.after <= lane.received) return;
+    MessageGap gap = skipped.lost;
+    if (const auto earlier = std::exchange(lane.skipped, skipped); earlier && earlier->from == skipped.from) {
+      gap.messages -= std::min(gap.messages, earlier->lost.messages);
+      // One output's tags only rise.
+      if (lane.channels.size() == 1) gap.first = earlier->lost.last.next();
+    }
+    lane.received = skipped.after;
+    arrivals_.push_back({.lane = &lane, .after = skipped.after, .gap = gap});
+    lane.queued_bytes += arrivals_.back().bytes();
   }
 
   void on_messages(ShardFeed& lane, ByteView frame) {
@@ -659,6 +680,7 @@ class ShardSubscription final : public PiecemealSubscription {
   std::vector<SourceMarks> marks_;                  // By source.
   std::vector<std::uint32_t> unacknowledged_sources_;
   Places first_places_;
+  MessageGap gap_;  // Passed, and not yet taken.
   bool is_crossing_ = false;
   std::jthread crossing_;
 };

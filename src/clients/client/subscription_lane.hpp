@@ -43,6 +43,7 @@ struct ShardFeed {
   std::optional<Cursor> last_news;
   bool acknowledges_repeats = false;
   bool acknowledging = false;
+  std::optional<protocol::Skipped> skipped;  // The last that it was told of.
 
   [[nodiscard]] bool owes_acknowledgement() const {
     return !is_former &&
@@ -65,6 +66,7 @@ struct Arrival {
   Bytes messages;
   Cursor after;
   std::size_t read = 0;  // Of `messages`.
+  MessageGap gap{};      // In place of messages.
 
   [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + messages.size(); }
 };

@@ -9,12 +9,11 @@
 
 namespace tw {
 
-/// Positions in ShardSpec::subscribers.
+/// Positions in a shard's list of them.
 using SubscriberOutputs = boost::integer_range<std::uint32_t>;
 
 /// Those that have the name of `one`.
-inline SubscriberOutputs outputs_with(const ShardSpec& shard, std::uint32_t one) {
-  const std::vector<SubscriberSpec>& all = shard.subscribers;
+inline SubscriberOutputs outputs_with(const std::vector<SubscriberSpec>& all, std::uint32_t one) {
   std::uint32_t first = one;
   std::uint32_t end = one + 1;
   while (first > 0 && all[first - 1].name == all[one].name) --first;
@@ -22,10 +21,16 @@ inline SubscriberOutputs outputs_with(const ShardSpec& shard, std::uint32_t one)
   return {first, end};
 }
 
-inline std::vector<SubscriberOutputs> durable_subscribers(const ShardSpec& shard) {
+/// `none` if there is no such subscriber.
+inline std::uint32_t first_output_of(const std::vector<SubscriberSpec>& all, std::string_view name) {
+  const auto found = std::ranges::find(all, name, &SubscriberSpec::name);
+  return found == all.end() ? none : static_cast<std::uint32_t>(found - all.begin());
+}
+
+inline std::vector<SubscriberOutputs> durable_subscribers(const std::vector<SubscriberSpec>& all) {
   std::vector<SubscriberOutputs> each;
-  for (std::uint32_t next = 0; next < shard.subscribers.size(); next = each.back().back() + 1)
-    each.push_back(outputs_with(shard, next));
+  for (std::uint32_t next = 0; next < all.size(); next = each.back().back() + 1)
+    each.push_back(outputs_with(all, next));
   return each;
 }
 

@@ -18,6 +18,7 @@
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "history/old_code.hpp"
+#include "history/readers.hpp"
 #include "history/relayed.hpp"
 #include "history/settings.hpp"
 #include "history/tenure.hpp"
@@ -348,15 +349,8 @@ struct Published {
   std::vector<OnPort> ports;
 };
 
-/// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
-struct Cursor {
-  Index index = 1;
-  std::uint32_t taken = 0;
-  friend auto operator<=>(Cursor, Cursor) = default;
-};
-
 struct SubscriberPosition {
-  std::uint32_t subscriber = 0;  // In ShardSpec::subscribers.
+  std::uint32_t subscriber = 0;  // See history/subscribers.hpp.
   Cursor cursor;
 };
 
@@ -510,6 +504,9 @@ struct Checkpoint {
   std::vector<Sequence> sequences;
   std::vector<CodeDigest> digests;  // Each so far in this generation.
   std::vector<CodeId> modules;      // Those that the schedules name. Sorted.
+  std::vector<Cut> cuts;            // For each reader that has yet to be told of some, their sum.
+  Debts debts;
+  Held held;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -601,6 +598,6 @@ using Note =
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
                  Holding, old::NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
                  NewSettings, ShardSettings, Edition, Move, Dropped, old::CodeSpans, Absence, Involved,
-                 Published, NodeList, Timeouts, Queued, Rebind, Switch, CodeDigest>;
+                 Published, NodeList, Timeouts, Queued, Rebind, Switch, CodeDigest, Cut, Held>;
 
 }  // namespace tw::history

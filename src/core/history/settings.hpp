@@ -50,6 +50,7 @@ struct NewSettings {
 struct OwnSettings {
   Maxwait maxwait;
   Duration latest_start{};
+  std::uint64_t version = 0;  // Of its last NewSettings.
 };
 
 /// One try at deciding a version. They rise, also from leader to leader.
@@ -70,6 +71,21 @@ struct SettingsHold {
 
 using tw::TypeCode;
 
+/// How a durable subscriber differs from the plan. A name keeps its outputs, so that any node that has ever
+/// heard of it can say what it reads.
+struct SubscriberEdit {
+  struct Output {
+    ShardId shard = 0;
+    std::uint32_t channel = 0;
+    friend bool operator==(Output, Output) = default;
+  };
+
+  std::string name;
+  std::vector<Output> outputs;  // None if the plan has it.
+  Allowance allowance;
+  bool is_removed = false;
+};
+
 /// What is the same for every shard. No replay of a step depends on it.
 struct SharedSettings {
   using UpToFormat5 = old::SharedSettings;
@@ -85,6 +101,7 @@ struct SharedSettings {
   std::vector<TypeCode> modules;
   std::vector<CodeDigest> digests;  // Of those, and of each that a Stretch names.
   Time trial_until = at_once;       // When the last trial ends.
+  std::vector<SubscriberEdit> subscribers{};
 };
 
 /// How far a shard has got. It replaces the record before it.

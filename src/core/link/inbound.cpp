@@ -212,9 +212,16 @@ bool Inbound::invite_repayment() {
   return true;
 }
 
+std::optional<Full> Inbound::full() const {
+  std::optional<Full> told = full_;
+  // Overtaken messages can hold a frontier back.
+  if (told && !overtaken_.empty()) told->holds_link = false;
+  return told;
+}
+
 Duration Inbound::subscribe(Duration now) {
   if (now < subscribe_at_) return subscribe_at_;
-  Subscribe request{session_, position_, seen_, overtaken_, {}, closed_before()};
+  Subscribe request{session_, position_, seen_, overtaken_, {}, closed_before(), full()};
   if (overtakable_.any()) boost::to_block_range(overtakable_, std::back_inserter(request.overtakable));
   for (const WorkerAddress copy : search_.callees(spec_.copies, retry_))
     wire_.send(copy, spec_.from, request);
@@ -242,9 +249,7 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
     if (pending_.front().repaid) repayment_ = Repayment::committed;
   }
   Ack ack = committed_;
-  ack.full = full_;
-  // Overtaken messages can hold a frontier back.
-  if (ack.full && !overtaken_.empty()) ack.full->holds_link = false;
+  ack.full = full();
   if (!sender_) return subscribe(now);
   const Duration watch_at = watch_silence(now);
   if (committed_.session != session_) return watch_at;

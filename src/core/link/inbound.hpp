@@ -58,6 +58,7 @@ class Inbound {
   void tell_readers(bool overtaken);
   [[nodiscard]] Time closed_before() const;
   void start_over(Duration now);
+  [[nodiscard]] std::optional<Full> full() const;
   Duration subscribe(Duration now);
   Duration watch_silence(Duration now);
 

@@ -35,6 +35,14 @@ struct Hello {
   Epoch sender = 0;
 };
 
+/// What a receiver that is out of room tells a sender.
+struct Full {
+  Time oldest{};            // The link's readers have yet to run this tag.
+  bool holds_link = false;  // They need nothing more from the sender for now, so it is to send nothing.
+  bool out_of_disk = false;
+  friend bool operator==(const Full&, const Full&) = default;
+};
+
 struct Subscribe {
   SessionId session;
   history::LinkPosition position;
@@ -42,14 +50,7 @@ struct Subscribe {
   history::Ranges overtaken;
   Bytes overtakable;                 // A bit for each channel. The others always keep their order.
   Time closed_before = Time::min();  // Messages before this on those channels may be overtaken.
-};
-
-/// What a receiver that is out of room tells a sender.
-struct Full {
-  Time oldest{};            // The link's readers have yet to run this tag.
-  bool holds_link = false;  // They need nothing more from the sender for now, so it is to send nothing.
-  bool out_of_disk = false;
-  friend bool operator==(const Full&, const Full&) = default;
+  std::optional<Full> full{};        // Or each new session would bring it one more window of messages.
 };
 
 struct Ack {

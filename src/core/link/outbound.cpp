@@ -73,7 +73,7 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
   if (subscribe.session <= session_) return;
   receiver_ = from;
   session_ = subscribe.session;
-  receiver_full_.reset();
+  receiver_full_ = subscribe.full;
   live_ = held_at_message_ = false;
   serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
   through_ = std::max({rewinds ? position.committed() : position.index, receipt_.position, receipt_.clear});

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "history/compressed.hpp"
+#include "history/subscribers.hpp"
 #include "model/legend.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -81,6 +82,7 @@ void take_edition(Plan& plan, const history::Edition& edition) {
     shard.retention.incidents = edition.shared.incidents;
     shard.retention.black_box = edition.shared.black_box;
     shard.retention.quota_bytes = edition.shared.quota_bytes;
+    shard.subscribers = history::edited_subscribers(shard, edition.shared.subscribers);
   }
   for (std::size_t budget = 0; budget < plan.budgets.size(); ++budget)
     plan.budgets[budget].within = edition.shared.budgets.at(budget);

@@ -239,6 +239,10 @@ protocol::Ports Directory::find_ports(const protocol::FindPorts& find) {
   return found;
 }
 
+void Directory::add_subscribers(std::span<const history::SubscriberEdit> edits) {
+  for (const history::SubscriberEdit& edit : edits) added_subscribers_.try_emplace(edit.name, edit.outputs);
+}
+
 protocol::Ports Directory::find_subscriber(const std::string& name) const {
   check_length(name);
   std::vector<std::string> known;
@@ -248,6 +252,11 @@ protocol::Ports Directory::find_subscriber(const std::string& name) const {
       if (subscriber.name == name) list.add_channel(shard, subscriber.channel);
       if (known.empty() || known.back() != subscriber.name) known.push_back(subscriber.name);
     }
+  }
+  for (const auto& [added, outputs] : added_subscribers_) {
+    known.push_back(added);
+    if (added != name) continue;
+    for (const auto [shard, channel] : outputs) list.add_channel(plan_.shards.at(shard), channel);
   }
   if (protocol::Ports found = list.take(); !found.ports.empty()) return found;
   throw Error("the federation file declares no durable subscriber \"{}\"{}", name,

@@ -9,6 +9,7 @@
 #include "apply/shipping.hpp"
 #include "apply/spares.hpp"
 #include "apply/stopped_change.hpp"
+#include "apply/subscribers.hpp"
 #include "apply/survey_watch.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -352,6 +353,9 @@ Application apply_file(const ApplyOptions& options) {
   const std::optional<Plan> before_spares = spares.settings_before_them(edit.with_new_code());
   std::optional<std::string> objection = apply::find_split(stored, edit.altered());
   if (!objection) objection = find_split_by_restart(stored, edit.altered(), survey, wanted);
+  if (!objection)
+    objection =
+        apply::objection_to_subscribers(stored, in_force->edition, fit.plan, survey, options.drops.messages);
   if (!objection && before_spares) objection = spares.objection_to_waiting(edit.with_new_code());
   if (!objection && !options.drops.backlog.empty())
     objection =

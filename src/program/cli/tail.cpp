@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "cli/connect.hpp"
 #include "cli/output.hpp"
 #include "module/json.hpp"
@@ -53,12 +54,19 @@ void tail(TailOptions options) {
   };
   while (options.count > 0 && !interrupted && !subscriber->ended()) {
     const std::optional<Received> message = subscriber->next(unflushed > 0 ? 0ms : 100ms);
+    if (const MessageGap gap = subscriber->take_gap()) {
+      remark(
+          fmt::format("there is a gap: up to {} messages from {} to {} were dropped, since this subscriber "
+                      "was too far behind",
+                      gap.messages, to_text(gap.first), to_text(gap.last)));
+      ++unflushed;
+    }
     if (message) {
       print(*message, subscriber->cursor());
       --options.count;
       ++unflushed;
     }
-    if (!message || unflushed == lines_per_flush) flush();
+    if (!message || unflushed >= lines_per_flush) flush();
   }
   flush();
   try {

@@ -80,6 +80,10 @@ void DirectoryServer::learn_names(std::vector<TypeFacts> claims) {
   });
 }
 
+void DirectoryServer::learn_subscribers(std::vector<history::SubscriberEdit> edits) {
+  loop_.post([this, edits = std::move(edits)] { directory().add_subscribers(edits); });
+}
+
 void DirectoryServer::doubt_names() {
   loop_.post([this] { has_all_names_ = false; });
 }

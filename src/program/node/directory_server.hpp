@@ -41,6 +41,7 @@ class DirectoryServer {
   /// The node leads the shard that keeps the table of names, and then ceases to. Any thread may call these.
   void learn_names(std::vector<TypeFacts> claims);
   void doubt_names();
+  void learn_subscribers(std::vector<history::SubscriberEdit> edits);
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer);

@@ -103,6 +103,9 @@ class Node final : Overseer {
   void superseded(bool by_earlier) override;
   void nodes_decided(const NodeList& list) override;
   void names_decided(std::vector<TypeFacts> claims) override { directory_.learn_names(std::move(claims)); }
+  void subscribers_edited(std::vector<history::SubscriberEdit> edits) override {
+    directory_.learn_subscribers(std::move(edits));
+  }
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 

@@ -28,6 +28,7 @@ class Overseer {
   virtual void superseded(bool by_earlier) = 0;
   virtual void nodes_decided(const NodeList& list) = 0;
   virtual void names_decided(std::vector<TypeFacts> claims) = 0;
+  virtual void subscribers_edited(std::vector<history::SubscriberEdit> edits) = 0;
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;

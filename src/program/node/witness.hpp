@@ -45,6 +45,7 @@ class Witness final : public shard::Observer {
   }
   void settings_changed(const ShardSpec& shard, const history::SharedSettings& settings) override {
     recorder_.take(shard, settings);
+    if (!settings.subscribers.empty()) around_.overseer.subscribers_edited(settings.subscribers);
   }
   void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
     around_.black_box.set(version, box);

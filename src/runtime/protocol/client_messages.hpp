@@ -309,6 +309,14 @@ struct Messages {
       at_stop;  // The shard has reached this stop, and has nothing more to send as things stand.
 };
 
+/// A durable subscriber's messages from `from` up to `after` were dropped. A later one with the same `from`
+/// includes this one.
+struct Skipped {
+  Cursor from;
+  Cursor after;
+  MessageGap lost;
+};
+
 struct Acknowledged {
   Cursor cursor;
 };
@@ -378,6 +386,8 @@ struct ClockStatus {
 /// Why a leader runs nothing new, or runs late.
 enum class Hold : std::uint8_t { free, quota, uncommitted, handover, catching_up };
 
+inline constexpr std::size_t most_backlogs = 8;  // In one status.
+
 /// Committed entries that a reader has yet to take.
 struct Backlog {
   std::string subscriber;  // A durable subscriber's name, or empty for a sink or the shard `receiver`.
@@ -385,6 +395,9 @@ struct Backlog {
   ShardId receiver = none;
   Index entries = 0;
   bool absent = false;  // A receiver that does not answer.
+  Allowance allowance{};
+  std::uint64_t bytes = 0;    // Counted only if it has an allowance, or the shard is full.
+  std::uint64_t dropped = 0;  // Messages whose gap it has yet to get past.
 
   [[nodiscard]] std::string kind() const {
     return !subscriber.empty() ? "subscriber" : !sink.empty() ? "sink" : "shard";
@@ -518,6 +531,6 @@ struct PortProgress {
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
                            Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
                            SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList,
-                           ShardCut, LogPiece, SeatsFound, Refusals, Mended>;
+                           ShardCut, LogPiece, SeatsFound, Refusals, Mended, Skipped>;
 
 }  // namespace tw::protocol

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "apply/billing.hpp"
+#include "apply/subscribers.hpp"
 #include "base/text.hpp"
 #include "change/params.hpp"
 #include "model/member_name.hpp"
@@ -108,6 +109,9 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),
          to_text(shared.budgets[at]));
   }
+  SubscriberEdits subscribers = edit_subscribers(*stored_, before.subscribers, wanted);
+  shared.subscribers = std::move(subscribers.edits);
+  std::ranges::move(subscribers.differences, std::back_inserter(differences_));
   shared.modules = code_.modules.empty() ? before.modules : code_.modules;
   shared_ = std::move(shared);
   concerns_all_ = !differences_.empty();

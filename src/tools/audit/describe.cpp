@@ -50,6 +50,8 @@ std::string to_text(const Findings& findings) {
       text += fmt::format("shard {}: overruns still going on where its history ends: {}\n", id, count);
     if (const std::uint64_t count = findings.shards[id].missed_by_spares; count > 0)
       text += fmt::format("shard {}: messages dropped by spares that were not in use: {}\n", id, count);
+    if (const std::uint64_t count = findings.shards[id].messages_cut; count > 0)
+      text += fmt::format("shard {}: messages dropped for readers that allow a gap: {}\n", id, count);
   }
   for (const Violation& violation : findings.violations.first) text += to_text(violation) + '\n';
   return text + fmt::format("{} violations in {} messages ({}); {} still pending\n",
@@ -75,6 +77,7 @@ nlohmann::ordered_json to_json(const Findings& findings) {
                                    {"messages_unchecked", shard.messages_unchecked},
                                    {"overrunning", shard.overrunning}};
     if (shard.missed_by_spares > 0) covered["dropped_by_spares"] = shard.missed_by_spares;
+    if (shard.messages_cut > 0) covered["dropped_in_gaps"] = shard.messages_cut;
     if (shard.checked_after != Time::min()) covered["checked_after_ns"] = shard.checked_after.count();
     json["shards"].push_back(std::move(covered));
   }

@@ -56,8 +56,10 @@ struct Coverage {
   Time checked_after = Time::min();
   std::uint64_t overrunning = 0;       // Federates whose overrun is still going on where the history ends.
   std::uint64_t missed_by_spares = 0;  // Ever, as of their last snapshots.
+  std::uint64_t messages_cut = 0;      // For readers that allow a gap, in those entries.
 
   static constexpr std::size_t format_4_fields = 7;
+  static constexpr std::size_t format_5_fields = 8;
 
   [[nodiscard]] bool whole() const { return first == 1 && holes == 0 && messages_unchecked == 0; }
 };

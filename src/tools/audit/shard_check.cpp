@@ -71,6 +71,7 @@ void ShardCheck::start_over(Index entry) {
   tables_known_ = false;
   content_.interrupt();
   hold_.interrupt();
+  readers_.interrupt();
   for (Arrivals& in : inbound_) in.forget_position();
   for (Outbound& out : outbound_) out.link->sender_starts_at(entry);
 }
@@ -153,6 +154,7 @@ void ShardCheck::sift(std::uint32_t federate) {
 void ShardCheck::on(const history::Emit& emit) {
   settle();
   content_.on(emit);
+  readers_.on(emit);
   undecided_ = {&scene_.wiring.route(emit.channel), emit.tag, fingerprint(emit.payload), scene_.clock};
   if (const std::uint32_t writer = undecided_.route->writer; state_known_[writer] != 0)
     tenure_.on(emit, writer);
@@ -173,6 +175,7 @@ void ShardCheck::on(const history::Arrive& arrive) {
 }
 
 void ShardCheck::on(const history::Effect& effect) {
+  readers_.on(effect);
   if (judged(effect.federate)) delivery_.on(effect);
 }
 
@@ -316,6 +319,7 @@ void ShardCheck::on(const history::Queued& queued) {
 }
 
 void ShardCheck::on(const history::Checkpoint& checkpoint) {
+  readers_.on(checkpoint);
   if (tables_known_) return;
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
@@ -368,6 +372,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (!quarantined_[federate]) finish_hold(federate);
     findings.pending += delivery_.waiting(federate);
   }
+  coverage_.messages_cut = readers_.messages_cut();
   coverage_.missed_by_spares = tenure_.missed_by_spares();
   findings.shards[scene_.wiring.spec().id] = coverage_;
   findings.violations.add(std::exchange(scene_.violations, {}));

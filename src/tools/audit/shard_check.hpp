@@ -10,6 +10,7 @@
 #include "audit/hold_check.hpp"
 #include "audit/link_check.hpp"
 #include "audit/order_check.hpp"
+#include "audit/reader_check.hpp"
 #include "audit/schedule_check.hpp"
 #include "audit/tardy_check.hpp"
 #include "audit/tenure_check.hpp"
@@ -87,6 +88,10 @@ class ShardCheck {
   void on(const history::Overtaken& overtaken);
   void on(const history::Snapshot& snapshot);
   void on(const history::Queued& queued);
+  void on(const history::SubscriberPosition& position) { readers_.on(position); }
+  void on(const history::SinksDone& done) { readers_.on(done); }
+  void on(const history::Cut& cut) { readers_.on(cut); }
+  void on(const history::ShardSettings& settings) { readers_.on(settings); }
   void on(const history::Checkpoint& checkpoint);
 
   void settle();
@@ -110,6 +115,7 @@ class ShardCheck {
   ContentCheck content_{scene_};
   TenureCheck tenure_{scene_};
   ScheduleCheck schedule_{scene_};
+  ReaderCheck readers_{scene_};
   std::vector<Arrivals> inbound_;
   std::vector<Outbound> outbound_;
   std::vector<bool> never_times_out_;

@@ -52,6 +52,25 @@ TEST_F(Verify, PassesAnHonestHistoryInEitherOrder) {
   }
 }
 
+TEST_F(Verify, AccountsForEachMessageOfADurableSubscriberAsAcknowledgedOrCut) {
+  using history::Cut;
+  plan.shards[0].subscribers = {{"books", 0, {.gaps = true}}};
+  const history::ReaderId books{history::ReaderId::Kind::subscriber, 0};
+  sender.insert_after<Seal>(
+      2, {history::SubscriberPosition{0, {2}}, Cut{.reader = books, .from = {2}, .through = 2, .lost = {1}},
+          Checkpoint{.subscribers = {{3}}}});
+  expect_clean();
+  EXPECT_THAT(to_text(findings()), HasSubstr("readers that allow a gap: 1"));
+  sender.at<Checkpoint>().subscribers = {{4}};
+  expect_caught("P2", "1 messages for books that were neither acknowledged nor cut");
+  sender.at<Cut>().through = 3;
+  expect_caught("P2", "a cut for books counts 1 messages, and drops 2");
+  sender.at<Cut>().lost.messages = 2;
+  expect_clean();
+  plan.shards[0].subscribers[0].allowance.gaps = false;
+  expect_caught("P2", "cut for books, which allows no gap");
+}
+
 TEST_F(Verify, SaysThatArrivalsFromUncommittedEntriesAreUncheckedUnlessAStopCompleted) {
   receiver.at<LinkPosition>(2).uncommitted = 1;
   EXPECT_EQ(findings().shards[1].messages_unchecked, 0U);

@@ -2,6 +2,7 @@
 
 #include "change/crossing.hpp"
 #include "model/session_homes.hpp"
+#include "model/subscribers.hpp"
 #include "protocol/client_messages.hpp"
 #include "shard/recover/tables.hpp"
 
@@ -198,8 +199,9 @@ void carry_subscribers(const Crossing& crossing) {
     }
   }
   for (const ShardSpec& shard : crossing.before.plan().shards) {
-    for (std::size_t each = 0; each < shard.subscribers.size(); ++each) {
-      const SubscriberSpec& subscriber = shard.subscribers[each];
+    const std::vector<SubscriberSpec> subscribed = crossing.subscribers_of(shard.id);
+    for (std::size_t each = 0; each < subscribed.size(); ++each) {
+      const SubscriberSpec& subscriber = subscribed[each];
       std::vector<history::QueuedMessage>& messages = crossing.still.shards[shard.id].unacknowledged[each];
       const Outlet outlet = crossing.before.outlet(shard.id, subscriber.channel);
       const auto place = places.find({subscriber.name, crossing.successor(outlet.federate)});
@@ -215,6 +217,35 @@ void carry_subscribers(const Crossing& crossing) {
   }
 }
 
+/// Where the reader is after the change, if it is still there. A subscriber may be in several shards.
+std::optional<std::pair<ShardId, history::ReaderId>> successor_of(const Crossing& crossing,
+                                                                  const ShardSpec& shard,
+                                                                  history::ReaderId reader) {
+  if (reader.kind == history::ReaderId::Kind::sink) {
+    const FederateId is = crossing.successor(shard.federates.at(reader.position).id);
+    if (is == none || crossing.after.type(is).kind != abi::Kind::sink) return std::nullopt;
+    const Placement place = crossing.after.plan().placements[is];
+    return {{place.shard, {reader.kind, place.federate}}};
+  }
+  const std::string name = crossing.subscribers_of(shard.id).at(reader.position).name;
+  for (const ShardSpec& heir : crossing.after.plan().shards) {
+    if (const std::uint32_t first = first_output_of(heir.subscribers, name); first != none)
+      return {{heir.id, {reader.kind, first}}};
+  }
+  return std::nullopt;
+}
+
+void carry_cuts(const Crossing& crossing) {
+  std::map<std::pair<ShardId, history::ReaderId>, MessageGap> gaps;
+  for (const ShardSpec& shard : crossing.before.plan().shards) {
+    for (const history::Cut& cut : crossing.still.shards[shard.id].tables.cuts) {
+      if (const auto reader = successor_of(crossing, shard, cut.reader)) gaps[*reader].add(cut.lost);
+    }
+  }
+  for (const auto& [reader, lost] : gaps)
+    crossing.heirs[reader.first].tables.cuts.push_back({.reader = reader.second, .lost = lost});
+}
+
 }  // namespace
 
 void carry_clients(const Crossing& crossing) {
@@ -223,6 +254,7 @@ void carry_clients(const Crossing& crossing) {
   carry_with_ports(crossing, &history::Checkpoint::sequences);
   carry_absences(crossing);
   carry_subscribers(crossing);
+  carry_cuts(crossing);
 }
 
 }  // namespace tw::change

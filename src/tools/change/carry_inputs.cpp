@@ -28,8 +28,9 @@ Ahead find_messages_ahead(const Crossing& crossing) {
     }
   }
   for (const ShardSpec& shard : before.plan().shards) {
-    for (std::size_t each = 0; each < shard.subscribers.size(); ++each) {
-      const auto outlet = before.outlet(shard.id, shard.subscribers[each].channel);
+    const std::vector<SubscriberSpec> subscribed = crossing.subscribers_of(shard.id);
+    for (std::size_t each = 0; each < subscribed.size(); ++each) {
+      const auto outlet = before.outlet(shard.id, subscribed[each].channel);
       note(outlet.federate, outlet.output, crossing.still.shards[shard.id].unacknowledged[each], {});
     }
   }

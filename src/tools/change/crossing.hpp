@@ -5,6 +5,7 @@
 #include "base/facts.hpp"
 #include "change/carry.hpp"
 #include "change/lineage.hpp"
+#include "history/subscribers.hpp"
 
 namespace tw::change {
 
@@ -32,6 +33,10 @@ struct Crossing {
   void lose_messages(const std::string& name, std::size_t count, std::string reason) const {
     if (count > 0) review.losses.push_back({Saved::messages, name, count, std::move(reason)});
   }
+  /// As that shard's log has them, which may be behind the last `apply`.
+  [[nodiscard]] std::vector<SubscriberSpec> subscribers_of(ShardId was) const {
+    return history::subscribers_in(stored.shards[was], still.shards[was].tables.settings);
+  }
   /// The same federate after the change, or `none`.
   [[nodiscard]] FederateId successor(FederateId was) const { return lineage.successor(was); }
   [[nodiscard]] history::Snapshot& heir(FederateId is) const {
@@ -53,7 +58,7 @@ void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& 
 void carry_inputs(const Crossing& crossing);
 /// The anchors by which sinks and subscribers tell the ages of those messages.
 void carry_anchors(const Crossing& crossing);
-/// Sessions and durable subscribers.
+/// Sessions, durable subscribers, and the gaps that readers have yet to be told of.
 void carry_clients(const Crossing& crossing);
 /// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.
 void guard_complete_federates(const Crossing& crossing);

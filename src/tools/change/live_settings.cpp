@@ -1,5 +1,8 @@
 #include "change/live_settings.hpp"
 
+#include <map>
+#include <set>
+
 #include "base/error.hpp"
 #include "order/settings.hpp"
 
@@ -19,10 +22,46 @@ bool may_take_budgets(const Lineage& lineage) {
                             &Budget::name);
 }
 
+using Outputs = std::set<std::pair<ShardId, Channel>>;
+
+/// None unless the earlier plan has that output too.
+std::optional<Outputs::value_type> earlier_output(const Lineage& lineage, Outlet outlet) {
+  const FederateId was = lineage.predecessor(outlet.federate);
+  if (was == none) return std::nullopt;
+  const std::vector<OutputSpec>& outputs = lineage.before.federate(was).outputs;
+  if (outlet.output >= outputs.size() || outlet.slot >= outputs[outlet.output].width) return std::nullopt;
+  return {{lineage.before.shard(was).id, outputs[outlet.output].first_channel + outlet.slot}};
+}
+
+/// Durable subscribers come, go and get other allowances. One that stays keeps its outputs.
+void take_subscribers(const Lineage& lineage, Plan& plan) {
+  std::map<std::string, std::pair<Allowance, Outputs>> wanted;
+  for (const ShardSpec& shard : lineage.after.plan().shards) {
+    for (const SubscriberSpec& each : shard.subscribers) {
+      const auto output = earlier_output(lineage, lineage.after.outlet(shard.id, each.channel));
+      if (!output) return;
+      wanted[each.name].first = each.allowance;
+      wanted[each.name].second.insert(*output);
+    }
+  }
+  std::set<std::string> staying;
+  for (ShardSpec& shard : plan.shards) {
+    std::erase_if(shard.subscribers, [&](const SubscriberSpec& each) { return !wanted.contains(each.name); });
+    for (SubscriberSpec& each : shard.subscribers)
+      each.allowance = wanted[*staying.insert(each.name).first].first;
+  }
+  for (const auto& [name, subscriber] : wanted) {
+    if (staying.contains(name)) continue;
+    for (const auto& [shard, channel] : subscriber.second)
+      plan.shards[shard].subscribers.push_back({name, channel, subscriber.first});
+  }
+}
+
 }  // namespace
 
 void take_live_settings(const Lineage& lineage, Plan& plan) {
   const Plan& after = lineage.after.plan();
+  take_subscribers(lineage, plan);
   if (may_take_budgets(lineage)) {
     for (std::size_t budget = 0; budget < plan.budgets.size(); ++budget)
       plan.budgets[budget].within = after.budgets[budget].within;

@@ -1,4 +1,5 @@
 #include "change/saved_shard.hpp"
+#include "history/subscribers.hpp"
 
 #include <limits>
 #include <set>
@@ -172,11 +173,12 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
       sent_from[channel] = std::min(sent_from[channel], from);
   }
   std::vector<std::vector<std::uint32_t>> subscribers(sent_from.size());
-  for (std::uint32_t subscriber = 0; subscriber < spec.subscribers.size(); ++subscriber) {
-    subscribers[spec.subscribers[subscriber].channel].push_back(subscriber);
+  const std::vector<SubscriberSpec> subscribed = history::subscribers_in(spec, tables.settings);
+  for (std::uint32_t subscriber = 0; subscriber < subscribed.size(); ++subscriber) {
+    subscribers[subscribed[subscriber].channel].push_back(subscriber);
     first = std::min(first, tables.subscribers[subscriber].index);
   }
-  saved.unacknowledged.resize(spec.subscribers.size());
+  saved.unacknowledged.resize(subscribed.size());
   std::vector<history::Cursor> places = tables.subscribers;
   for (std::size_t each = 0; each < tables.acknowledged.size(); ++each)
     places[each] = std::max(places[each], tables.acknowledged[each]);
@@ -190,7 +192,7 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
       if (sent_from.at(emit.channel) <= entry->index)
         saved.sent.push_back({entry->index, emit.channel, {emit.tag, copy_of(emit.payload)}});
       for (const std::uint32_t subscriber : subscribers[emit.channel]) {
-        if (history::Cursor{entry->index, ++taken[spec.subscribers[subscriber].name]} > places[subscriber])
+        if (history::Cursor{entry->index, ++taken[subscribed[subscriber].name]} > places[subscriber])
           saved.unacknowledged[subscriber].push_back({emit.tag, copy_of(emit.payload)});
       }
     };

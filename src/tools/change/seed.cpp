@@ -65,10 +65,18 @@ void sow_messages(const ShardSpec& spec, Inheritance& heir, Sower& sower) {
   for (std::size_t each = 0; each < spec.subscribers.size(); ++each)
     subscribers[spec.subscribers[each].channel].push_back(each);
   for (const auto& [channel, readers] : subscribers) sow_channel(channel, readers, heir, sower);
-  for (const SubscriberOutputs& outputs : durable_subscribers(spec)) {
+  for (const SubscriberOutputs& outputs : durable_subscribers(spec.subscribers)) {
     const history::Cursor earliest =
         std::ranges::min(std::span{heir.tables.acknowledged}.subspan(outputs.front(), outputs.size()));
     for (const std::uint32_t each : outputs) heir.tables.subscribers[each] = earliest;
+    // A gap lies between what a subscriber has acknowledged and its place.
+    const history::ReaderId reader{history::ReaderId::Kind::subscriber, outputs.front()};
+    const auto cut = std::ranges::find(heir.tables.cuts, reader, &history::Cut::reader);
+    if (cut == heir.tables.cuts.end()) continue;
+    cut->end = earliest;
+    cut->from = {cut->through = earliest.index - 1};
+    std::ranges::replace(std::span{heir.tables.acknowledged}.subspan(outputs.front(), outputs.size()),
+                         earliest, cut->from);
   }
   for (const Owed& owed : heir.owed) {
     sower.batch.effect(owed.federate, owed.input, owed.tardy, owed.message.tag, owed.message.payload);

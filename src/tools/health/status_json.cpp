@@ -146,6 +146,8 @@ class StatusJson {
       Json reader = backlog.receiver != none ? Json{{"shard", backlog.receiver}, {"absent", backlog.absent}}
                                              : Json{{backlog.kind(), backlog.subscriber + backlog.sink}};
       reader["entries"] = backlog.entries;
+      if (backlog.allowance != Allowance{}) reader["bytes"] = backlog.bytes;
+      if (backlog.allowance.gaps) reader["dropped"] = backlog.dropped;
       report["backlogs"].push_back(std::move(reader));
     }
   }

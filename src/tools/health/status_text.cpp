@@ -27,9 +27,10 @@ constexpr Duration notable_wait = 250ms;
 std::string backlog_text(const protocol::ShardStatus& status) {
   if (status.backlogs.empty()) return "0";
   const protocol::Backlog& longest = status.backlogs.front();
-  return fmt::format("{} for {}", longest.entries,
+  return fmt::format("{} for {}{}", longest.entries,
                      longest.receiver != none ? fmt::format("shard {}", longest.receiver)
-                                              : longest.subscriber + longest.sink);
+                                              : longest.subscriber + longest.sink,
+                     longest.dropped > 0 ? fmt::format(", {} dropped", longest.dropped) : "");
 }
 
 /// Troubles in a row that call for the same thing share its line.

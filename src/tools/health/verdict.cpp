@@ -145,10 +145,23 @@ class Judge {
                        tw::to_text(cut->wanted), rough(cut->held)),
            "Make room on its disks, raise retention.quota, or lower retention.replay_window to what fits."});
     }
+    for (const protocol::Backlog& backlog : status.backlogs) add_allowance(copy, backlog);
     add_standstills(copy, realtime, status);
     for (const protocol::Overdue& overdue : status.standing.overdue) add_overdue(copy, overdue);
     add_budgets(copy, status);
     for (const protocol::InformedStanding& informed : status.standing.informed) add_informed(copy, informed);
+  }
+
+  void add_allowance(Copy copy, const protocol::Backlog& backlog) {
+    const Allowance allowance = backlog.allowance;
+    if (allowance.gaps || allowance.bytes == 0 || backlog.bytes < allowance.bytes / 2) return;
+    const std::string reader = fmt::format("the {} {}{}", backlog.kind(), backlog.subscriber, backlog.sink);
+    add(copy, reader,
+        {Kind::no_room,
+         fmt::format("{} has spent {} ITS ALLOWANCE in shard {}", reader,
+                     backlog.bytes < allowance.bytes ? "OVER HALF OF" : "ALL OF", copy.shard),
+         "Get it reading again, or raise its allowance. The shard pauses while that is spent, and drops "
+         "nothing."});
   }
 
   void add_cut_off(Copy copy, ShardId sender) {

@@ -103,6 +103,9 @@ TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
       },
       Kind::window_cut, "from 60s to 9s");
   expect_trouble(
+      0, [](auto& s) { s.backlogs = {{.subscriber = "books", .allowance = {.bytes = 100}, .bytes = 50}}; },
+      Kind::no_room, "books has spent OVER HALF OF ITS ALLOWANCE");
+  expect_trouble(
       1, [](auto& s) { s.disk_full = true; }, Kind::no_room, "FULL DISK");
   expect_trouble(
       1, [](auto& s) { s.clock.far_off = true; }, Kind::clock, "CLOCK FAR OFF: n1");

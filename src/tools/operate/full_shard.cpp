@@ -50,7 +50,13 @@ struct ReasonsForRoom {
 
 LackOfRoom why_out_of_room(const protocol::ShardStatus& status) {
   ReasonsForRoom reasons;
-  if (client::lacks_room(status)) {
+  const auto spent = std::ranges::find_if(status.backlogs, [](const protocol::Backlog& backlog) {
+    return !backlog.allowance.gaps && backlog.allowance.bytes > 0 && backlog.bytes >= backlog.allowance.bytes;
+  });
+  if (spent != status.backlogs.end()) {
+    reasons.add_reader(*spent);
+    reasons.advice.emplace_back("Or raise its allowance.");
+  } else if (client::lacks_room(status)) {
     reasons.add_own(status);
     if (reasons.clauses.empty() && !status.backlogs.empty()) reasons.add_reader(status.backlogs.front());
     if (reasons.clauses.empty())

@@ -89,7 +89,8 @@ class Proxy final : public abi::Instance, public abi::WidthFollower, public Stat
     with_instance(use, [&] {
       const Duration lag =
           got.lag + (std::chrono::steady_clock::now() - given);  // It may have been reopened.
-      put_all(begin(Call::deliver), got.port, got.slot, got.tag, lag, got.stale, got.tardy, got.deadline);
+      put_all(begin(Call::deliver), got.port, got.slot, got.tag, lag, got.stale, got.tardy, got.deadline,
+              got.gap);
       append(request_, got.payload);
       return use.ask(request_);
     });

@@ -18,7 +18,8 @@ constexpr std::uint64_t pace_bytes = std::uint64_t{8} << 20U;
 /// up.
 constexpr Duration least_pace = between_reviews * 3 / 2;
 constexpr std::uint64_t most_untaken_bytes = std::uint64_t{16} << 20U;
-constexpr std::uint64_t looked_back_bytes = 4 * most_untaken_bytes;
+/// Of the work on debts, in one review of a shard that is full. Otherwise spare time does nearly all of it.
+constexpr int portions_when_full = 16;
 constexpr std::uint64_t untaken_share = 64;
 /// Waiting inputs that are less than this share of what is stored are not what fills the shard.
 constexpr std::uint64_t backlog_share = 64;
@@ -76,9 +77,29 @@ bool Fence::outruns_room(Time reached) const {
 }
 
 bool Fence::is_out_of_disk() const {
-  // A small backlog is not what fills a disk, and is not worth a deadline.
-  const std::uint64_t small = std::min(room_.given_quota(), pace_bytes);
-  return room_.has_backlog() && room_.used() >= std::max(small, room_.disk_limit(Room::last_reserve));
+  return room_.has_backlog() &&
+         room_.used() >= std::max(room_.small_backlog(), room_.disk_limit(Room::last_reserve));
+}
+
+void Fence::review_debts(bool is_full) {
+  debts_.review(is_full);
+  for (int left = is_full ? portions_when_full : 1; left > 0 && tend();) --left;
+  is_spent_ = std::ranges::any_of(debts_.all(), [this](const history::Debt& debt) {
+    const Allowance allowance = allowance_of(parts_, debt.reader);
+    return !allowance.gaps && allowance.bytes > 0 && bytes_of(debt) >= allowance.bytes;
+  });
+}
+
+// It goes by bytes, so that a nightly job which is owed one number does not keep the shard from draining.
+bool Fence::has_laggard(Duration now) const {
+  const std::uint64_t most = std::min(most_untaken_bytes, room_.used() / untaken_share);
+  return std::ranges::any_of(debts_.all(), [&](const history::Debt& debt) {
+    // A receiver that holds its link back may be waiting for this very shard, by way of another.
+    if (debt.reader.kind == history::ReaderId::Kind::link &&
+        links_.exports().links()[debt.reader.position].receiver_full(now).value_or(link::Full{}).holds_link)
+      return false;
+    return bytes_of(debt) > most + (allowance_of(parts_, debt.reader).gaps ? room_.share_for_gaps() : 0);
+  });
 }
 
 Time Fence::oldest_in(Receivers which, Duration now) const {
@@ -104,7 +125,7 @@ Duration Fence::due_at(Duration now) const {
 }
 
 bool Fence::review(Duration now) {
-  const bool is_first = std::exchange(reviewed_at_, now) == Duration::min();
+  reviewed_at_ = now;
   reviewed_activity_ = engine_.activity();
   const Time reached = std::min(position_, front_of_ticks(parts_));
   paced_from_ = std::min(paced_from_, reached);
@@ -114,18 +135,20 @@ bool Fence::review(Duration now) {
     logged_ = 0;
   }
   past_pace_ = logged_ >= pace_bytes;
-  const bool pauses = parts_.spec.realtime ? is_out_of_disk() : room_.at_quota();
+  // Only its first commit tells a new leader how much room its followers have.
+  const bool inherits_hold = held_.is_held && parts_.gate.released() < first_entry_;
+  review_debts(inherits_hold || is_at_limit() || outruns_room(reached));
+  const bool pauses =
+      inherits_hold || is_spent_ || (parts_.spec.realtime ? is_out_of_disk() : room_.at_quota());
+  if (std::exchange(held_.is_held, pauses) != pauses) parts_.note(held_);
   Time position = for_receivers_ = later_by(oldest_in(Receivers::binding, now), lead_);
   awaited_ = forever;
   keeps_step_ = !pauses && outruns_room(reached);
   // A store shrinks again once its receiver has taken the messages, but they then wait there.
   has_piled_up_ = room_.used() >= pace_bytes || (has_piled_up_ && reached < engine_.now() - between_reviews);
-  if (room_.at_quota() || keeps_step_) {
-    // If each new leader counted afresh, enough failovers would use up the last of a disk.
-    if (!untaken_)
-      untaken_.emplace(parts_, links_.exports(), is_first && is_out_of_disk() ? looked_back_bytes : 0);
-    const bool stands = untaken_->looks_back() ||
-                        untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
+  is_full_ = inherits_hold || is_at_limit() || keeps_step_;
+  if (is_full_) {
+    const bool stands = inherits_hold || is_spent_ || !debts_.is_current() || has_laggard(now);
     const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (!stands) awaited_ = oldest;
     // A small store is not what fills a disk, and is not worth a slower return to the deadlines.
@@ -136,8 +159,6 @@ bool Fence::review(Duration now) {
     // Ticks that run ahead of the slowest reader only pile up. But a stuck reader must not stop the brakes.
     if (keeps_step_)
       position = std::min(position, std::max({fence, reached, later_by(paced_from_, least_pace)}));
-  } else {
-    untaken_.reset();
   }
   for (const InboundLinkSpec& link : parts_.spec.inbound)
     links_.set_full(link.from, is_full() ? tell(link, pauses) : std::nullopt);
@@ -176,12 +197,14 @@ bool Fence::admits(std::uint32_t port) const {
   const std::vector<FederateSpec>& federates = parts_.spec.federates;
   if (port >= federates.size() || parts_.state.members[port].type->kind != abi::Kind::ingress) return false;
   const Time next = parts_.engine.next_ingress_tag(port).time;
-  if (!room_.at_quota()) return next <= for_receivers_;
+  if (!is_at_limit()) return next <= for_receivers_;
   // A backlog that waits for this very client would never drain without it.
   return federates[port].ingress.client_tags && awaited_ < parts_.engine.now() && next <= awaited_ + lead_;
 }
 
 std::string Fence::describe_limit() const {
+  if (is_spent_)
+    return fmt::format("shard {}: a sink or a durable subscriber has spent its allowance", parts_.spec.id);
   if (!room_.at_quota())
     return fmt::format("shard {}: a shard that it sends to is out of room", parts_.spec.id);
   return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind, or a federate waits",

@@ -10,37 +10,49 @@
 #include <optional>
 
 #include "shard/lead/links.hpp"
-#include "shard/lead/untaken.hpp"
-#include "shard/retain/room.hpp"
+#include "shard/retain/cutter.hpp"
 
 namespace tw::shard {
 
 class Fence {
  public:
   /// It stays `lead` ahead of the oldest tag.
-  Fence(const LeaderParts& parts, order::Engine& engine, Links& links, const Room& room, Duration lead)
-      : parts_(parts), engine_(engine), links_(links), room_(room), lead_(lead) {}
+  Fence(const LeaderParts& parts, order::Engine& engine, Tables& tables, Links& links, const Room& room,
+        Duration lead)
+      : parts_(parts),
+        engine_(engine),
+        held_(tables.held),
+        links_(links),
+        room_(room),
+        lead_(lead),
+        debts_(parts, tables.debts, links.exports()),
+        cutter_(parts, tables, debts_, room) {}
 
   void count_logged(std::size_t bytes) { logged_ += bytes; }
-  void count_released(ByteView batch) {
-    if (untaken_) untaken_->count(batch);
-  }
 
-  /// Spare work. Returns whether there was any.
-  bool look_back(Duration now) { return untaken_ && untaken_->look_back(now); }
+  /// Counts or cuts a little of what readers are owed. It may log. Returns whether there was any work.
+  bool tend() {
+    const bool has_counted = debts_.count();
+    return cutter_.cut() || has_counted;
+  }
 
   /// When `review` is next wanted. Ask after each slice of work.
   [[nodiscard]] Duration due_at(Duration now) const;
   /// Moves the fence, and tells senders. Returns whether there may be new work.
   bool review(Duration now);
 
-  [[nodiscard]] bool is_full() const { return untaken_.has_value(); }
+  [[nodiscard]] bool is_full() const { return is_full_; }
   /// It takes in only what `admits` allows.
-  [[nodiscard]] bool limits_ingress() const { return room_.at_quota() || for_receivers_ != forever; }
+  [[nodiscard]] bool limits_ingress() const { return is_at_limit() || for_receivers_ != forever; }
   [[nodiscard]] bool admits(std::uint32_t port) const;
   [[nodiscard]] std::string describe_limit() const;
 
  private:
+  [[nodiscard]] bool is_at_limit() const { return room_.at_quota() || is_spent_; }
+  /// Brings the debts up to date, as far as is worth the time.
+  void review_debts(bool is_full);
+  /// Whether a reader has left so much that the shard must wait for it.
+  [[nodiscard]] bool has_laggard(Duration now) const;
   [[nodiscard]] bool outruns_room(Time reached) const;
   /// Even deadlines must give way.
   [[nodiscard]] bool is_out_of_disk() const;
@@ -52,10 +64,15 @@ class Fence {
 
   LeaderParts parts_;
   order::Engine& engine_;
+  history::Held& held_;
   Links& links_;
   const Room& room_;
   Duration lead_;
-  std::optional<Untaken> untaken_;  // Set while the shard is full.
+  Debts debts_;
+  Cutter cutter_;
+  Index first_entry_ = parts_.gate.open_index();  // Of this leader.
+  bool is_full_ = false;
+  bool is_spent_ = false;  // A reader that allows no gap has used up an allowance of its own.
   Time position_ = forever;
   Time for_receivers_ = forever;  // Where receivers alone put it.
   Time awaited_ = forever;        // The oldest tag, unless a reader keeps the shard from getting to it.

@@ -42,7 +42,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       hold_watch_(engine_),
       links_(parts_, engine_, tables_, context.consensus.term(), epoch_, clock_log_,
              [this](std::string reason) { failure_ = std::move(reason); }),
-      fence_(parts_, engine_, links_, context.room, copy_.options.fence_lead),
+      fence_(parts_, engine_, tables_, links_, context.room, copy_.options.fence_lead),
       admission_(parts_, engine_, tables_, links_, fence_, [this] { return no_room(); }),
       subscriptions_(parts_, state_, tables_, context.trimmer),
       sinks_(parts_, state_, tables_, clock_log_),
@@ -112,9 +112,9 @@ bool Leader::catch_up(Time heard) {
   const bool may_surge = engine_.holds_surge() && links_.exports().surge_paused_until() <= copy_.monotonic();
   const bool ran = may_log() && runner_.run_overdue(heard, may_surge);
   if (!serving() || failure_) return ran;
-  if (fence_.look_back(copy_.monotonic())) return true;
+  const bool tended = may_log() && fence_.tend();
   const bool delivered = !sinks_closed_ && sinks_.catch_up(copy_.monotonic());
-  return links_.catch_up(copy_.monotonic()) || delivered || ran;
+  return links_.catch_up(copy_.monotonic()) || delivered || tended || ran;
 }
 
 void Leader::close_sinks() {
@@ -152,7 +152,6 @@ Duration Leader::release() {
   while (std::optional<CommitGate::Cleared> cleared = gate_.take_cleared()) {
     if (cleared->batch) {
       links_.exports().release(cleared->index, *cleared->batch, copy_.clock.local());
-      fence_.count_released(*cleared->batch);
       ByteView batch = *cleared->batch;
       recent_commits_.add(copy_.clock.local() - history::take_header(batch).sealed);
     }

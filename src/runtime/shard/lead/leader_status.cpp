@@ -8,7 +8,14 @@
 namespace tw::shard {
 namespace {
 
-constexpr std::size_t backlogs_in_status = 8;
+protocol::Backlog with_debt(protocol::Backlog backlog, const LeaderParts& parts, history::ReaderId reader) {
+  backlog.allowance = allowance_of(parts, reader);
+  const std::vector<history::Debt>& debts = parts.tables.debts.all;
+  if (const auto debt = std::ranges::find(debts, reader, &history::Debt::reader); debt != debts.end())
+    backlog.bytes = bytes_of(*debt);
+  if (const history::Cut* cut = parts.tables.cut_of(reader)) backlog.dropped = cut->lost.messages;
+  return backlog;
+}
 
 std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const Links& links,
                                                 Index last_active) {
@@ -24,16 +31,19 @@ std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const 
     const std::uint32_t subscriber = outputs.front();
     const Index next = parts.tables.subscribers[subscriber].index;
     if (next <= released)
-      all.push_back({.subscriber = parts.spec.subscribers[subscriber].name, .entries = released + 1 - next});
+      all.push_back(
+          with_debt({.subscriber = parts.tables.subscribed[subscriber].name, .entries = released + 1 - next},
+                    parts, {history::ReaderId::Kind::subscriber, subscriber}));
   }
   for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
     // Later entries only say how far it has got.
     if (place.cursor.index <= last_active)
-      all.push_back(
-          {.sink = parts.spec.federates[place.sink].name, .entries = last_active + 1 - place.cursor.index});
+      all.push_back(with_debt(
+          {.sink = parts.spec.federates[place.sink].name, .entries = last_active + 1 - place.cursor.index},
+          parts, {history::ReaderId::Kind::sink, place.sink}));
   }
   std::ranges::stable_sort(all, std::greater{}, &protocol::Backlog::entries);
-  all.resize(std::min(all.size(), backlogs_in_status));
+  all.resize(std::min(all.size(), protocol::most_backlogs));
   return all;
 }
 

@@ -24,6 +24,7 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
       replay_(state_, order::Replay::Purpose::recover),
       round_(round.index),
       checkpoint_(round.done.checkpoint),
+      knows_readers_(checkpoint_ == 0),
       next_(round.replay_from()),
       wake_from_(spec.federates.size(), checkpoint_) {
   for (const history::Straggler& straggler : round.done.stragglers)
@@ -42,6 +43,7 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
       replay_(state_),
       check_(std::make_unique<order::EffectCheck>(state_)),
       knows_gaps_(first == 1),
+      knows_readers_(first == 1),
       next_(first) {
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
     wake_from_.push_back(chosen[federate] ? 0 : std::numeric_limits<Index>::max());
@@ -77,6 +79,7 @@ void Replayer::feed(const storage::Entry& entry) {
         order::restore_tables(state_, checkpoint);
         tables_.restore(checkpoint);
         knows_gaps_ = true;
+        knows_readers_ = entry.index >= checkpoint_;
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
       [&](const history::Arrive& arrive) {
@@ -88,10 +91,19 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::Published& more) { tables_.apply(more); },
-      [&](const history::SubscriberPosition& position) { tables_.apply(position); },
+      [&](const history::SubscriberPosition& position) {
+        if (knows_readers_) tables_.apply(position);
+      },
+      [&](const history::Cut& cut) {
+        if (knows_readers_) tables_.apply(cut);
+      },
+      [&](const history::Held& held) { tables_.held = held; },
       [&](const history::Absence& absence) { tables_.absences.apply(absence); },
       [&](const history::Claim& claim) { tables_.apply(claim); },
-      [&](const history::ShardSettings& settings) { tables_.settings = settings; },
+      [&](const history::ShardSettings& settings) {
+        tables_.settings = settings;
+        if (knows_readers_) tables_.follow_subscribers(entry.index);
+      },
       [&](const history::Edition& edition) { tables_.edition = edition; },
       [&](const NodeList& nodes) { tables_.nodes = nodes; },
       [&](const history::Lease& lease) { tables_.lease = lease; },

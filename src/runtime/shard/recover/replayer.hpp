@@ -59,6 +59,7 @@ class Replayer {
   Index round_ = 0;
   Index checkpoint_ = 0;
   bool knows_gaps_ = true;
+  bool knows_readers_;  // Before its checkpoint, the log may number the durable subscribers otherwise.
   Index next_;
   std::optional<Term> last_term_;
   Time last_sealed_ = Time::min();

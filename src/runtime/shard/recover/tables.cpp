@@ -3,9 +3,31 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "history/subscribers.hpp"
 
 namespace tw::shard {
 namespace {
+
+using Kind = history::ReaderId::Kind;
+
+SubscriberOutputs outputs_of(const std::vector<SubscriberOutputs>& durables, std::uint32_t one) {
+  const auto found =
+      std::ranges::lower_bound(durables, one, {}, [](const SubscriberOutputs& each) { return each.back(); });
+  if (found == durables.end()) throw Error("the log names a durable subscriber that the plan lacks");
+  return *found;
+}
+
+/// Drops the records of subscribers that have not `moved`.
+template <class OfReader>
+void renumber(std::vector<OfReader>& records, const std::map<std::uint32_t, std::uint32_t>& moved) {
+  std::erase_if(records, [&](const OfReader& each) {
+    return each.reader.kind == Kind::subscriber && !moved.contains(each.reader.position);
+  });
+  for (OfReader& each : records) {
+    if (each.reader.kind == Kind::subscriber) each.reader.position = moved.at(each.reader.position);
+  }
+  std::ranges::sort(records, {}, &OfReader::reader);
+}
 
 /// Returns the place after it, which is the best `guess` for the next: a gateway goes through its ports in
 /// order.
@@ -21,14 +43,16 @@ std::size_t add_count(std::vector<history::PortCount>& ports, std::size_t guess,
 
 }  // namespace
 
-Tables::Tables(const ShardSpec& spec)
-    : inbound(spec.inbound.size()),
+Tables::Tables(const ShardSpec& planned)
+    : spec(planned),
+      inbound(spec.inbound.size()),
       next_arrivals(spec.all_channels() - spec.own_channels()),
       overtaken(spec.inbound.size()),
       outbound(spec.outbound.size()),
-      subscribers(spec.subscribers.size()),
+      subscribed(spec.subscribers),
+      subscribers(subscribed.size()),
       acknowledged(subscribers),
-      durables(durable_subscribers(spec)),
+      durables(durable_subscribers(subscribed)),
       last_snapshots(spec.federates.size()) {
   for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
 }
@@ -47,6 +71,9 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.sessions_listed = sessions_listed;
   checkpoint.subscribers = subscribers;
   checkpoint.acknowledged = acknowledged;
+  checkpoint.cuts = cuts;
+  checkpoint.debts = debts;
+  checkpoint.held = held;
   checkpoint.sinks_done = sinks_done;
   checkpoint.sink_places = sink_places;
   checkpoint.totals = totals.all();
@@ -60,9 +87,11 @@ void Tables::save(history::Checkpoint& checkpoint) const {
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
+  subscribed = history::subscribers_in(spec, checkpoint.settings);
+  durables = durable_subscribers(subscribed);
   if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
-      checkpoint.subscribers.size() != subscribers.size() ||
-      (!checkpoint.acknowledged.empty() && checkpoint.acknowledged.size() != subscribers.size()) ||
+      checkpoint.subscribers.size() != subscribed.size() ||
+      (!checkpoint.acknowledged.empty() && checkpoint.acknowledged.size() != subscribed.size()) ||
       checkpoint.next_arrivals.size() != next_arrivals.size()) {
     throw Error("a checkpoint in the log does not fit the shard's plan");
   }
@@ -84,6 +113,9 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;
   acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
+  cuts = checkpoint.cuts;
+  debts = checkpoint.debts;
+  held = checkpoint.held;
   sinks_done = checkpoint.sinks_done;
   sink_places = checkpoint.sink_places;
   totals.apply(checkpoint.totals);
@@ -97,13 +129,66 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
 }
 
 void Tables::apply(const history::SubscriberPosition& position) {
-  const auto outputs = std::ranges::lower_bound(durables, position.subscriber, {},
-                                                [](const SubscriberOutputs& each) { return each.back(); });
-  if (outputs == durables.end()) throw Error("the log names a durable subscriber that the plan lacks");
-  for (const std::uint32_t each : *outputs) {
+  const SubscriberOutputs outputs = outputs_of(durables, position.subscriber);
+  for (const std::uint32_t each : outputs) {
     acknowledged[each] = std::max(acknowledged[each], position.cursor);
     subscribers[each] = std::max(subscribers[each], position.cursor);
   }
+  const history::ReaderId reader{Kind::subscriber, outputs.front()};
+  if (const history::Cut* cut = cut_of(reader); cut != nullptr && cut->end <= position.cursor)
+    forget_cut(reader);
+}
+
+void Tables::apply(const history::Cut& cut) {
+  const history::Cursor place{cut.through + 1};
+  if (cut.reader.kind == Kind::subscriber) {
+    for (const std::uint32_t each : outputs_of(durables, cut.reader.position))
+      subscribers[each] = std::max(subscribers[each], place);
+  } else {
+    for (history::SinkPlace& each : sink_places.behind) {
+      if (each.sink == cut.reader.position) each.cursor = std::max(each.cursor, place);
+    }
+  }
+  const auto earlier = std::ranges::lower_bound(cuts, cut.reader, {}, &history::Cut::reader);
+  if (earlier == cuts.end() || earlier->reader != cut.reader) {
+    if (cut.lost) cuts.insert(earlier, cut);
+  } else if (cut.lost) {
+    earlier->lost.add(cut.lost);
+    earlier->through = cut.through;
+    earlier->end = cut.end;
+    earlier->entry = cut.entry;
+  }
+}
+
+const history::Cut* Tables::cut_of(history::ReaderId reader) const {
+  const auto found = std::ranges::lower_bound(cuts, reader, {}, &history::Cut::reader);
+  return found != cuts.end() && found->reader == reader ? &*found : nullptr;
+}
+
+void Tables::forget_cut(history::ReaderId reader) {
+  std::erase_if(cuts, [reader](const history::Cut& cut) { return cut.reader == reader; });
+}
+
+void Tables::follow_subscribers(Index entry) {
+  std::vector<SubscriberSpec> wanted = history::subscribers_in(spec, settings);
+  if (wanted == subscribed) return;
+  ++renumberings;
+  const std::vector<SubscriberSpec> had = std::exchange(subscribed, std::move(wanted));
+  const std::vector<history::Cursor> places =
+      std::exchange(subscribers, std::vector(subscribed.size(), history::Cursor{entry + 1}));
+  const std::vector<history::Cursor> confirmed = std::exchange(acknowledged, subscribers);
+  std::map<std::uint32_t, std::uint32_t> moved;
+  for (const SubscriberOutputs& was : std::exchange(durables, durable_subscribers(subscribed))) {
+    const std::uint32_t first = first_output_of(subscribed, had[was.front()].name);
+    if (first == none) continue;
+    moved[was.front()] = first;
+    for (const std::uint32_t each : was) {
+      subscribers.at(first + each - was.front()) = places[each];
+      acknowledged.at(first + each - was.front()) = confirmed[each];
+    }
+  }
+  renumber(cuts, moved);
+  renumber(debts.all, moved);
 }
 
 void Tables::apply(const history::Session& session) {

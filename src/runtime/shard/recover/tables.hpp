@@ -17,7 +17,7 @@ namespace tw::shard {
 
 /// What a shard remembers about the world around it.
 struct Tables {
-  explicit Tables(const ShardSpec& spec);
+  explicit Tables(const ShardSpec& planned);
   Tables(const Tables&) = delete;
   Tables& operator=(const Tables&) = delete;
 
@@ -33,7 +33,14 @@ struct Tables {
   /// The one that the session has, or else a free one.
   [[nodiscard]] std::uint32_t number_for(const std::string& session) const;
   void apply(const history::SubscriberPosition& position);
+  void apply(const history::Cut& cut);
+  /// Call once that entry has new `settings`. An added subscriber gets what later entries have.
+  void follow_subscribers(Index entry);
+  /// What the reader has yet to be told of, or null.
+  [[nodiscard]] const history::Cut* cut_of(history::ReaderId reader) const;
+  void forget_cut(history::ReaderId reader);
 
+  const ShardSpec& spec;
   std::vector<history::LinkPosition> inbound;
   std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
   std::vector<history::Ranges> overtaken;  // For each inbound link.
@@ -46,9 +53,14 @@ struct Tables {
   history::Sequences sequences;
   history::Absences absences;
   bool sessions_listed = true;                // As in a Checkpoint.
+  std::vector<SubscriberSpec> subscribed;     // The outputs that durable subscribers read.
+  std::uint64_t renumberings = 0;             // How often those have changed.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
-  std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
+  std::vector<history::Cursor> acknowledged;  // Any message between this and its place is in `cuts`.
   std::vector<SubscriberOutputs> durables;
+  std::vector<history::Cut> cuts;  // These three are as in a Checkpoint.
+  history::Debts debts;
+  history::Held held;
   Index sinks_done = 0;
   history::SinkPlaces sink_places;  // They may be older than that.
   Totals totals;

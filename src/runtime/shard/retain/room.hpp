@@ -32,8 +32,7 @@ class Room {
     window_ = settings.replay_window;
     least_window_ = settings.least_window;
   }
-  /// These three are as the settings have them.
-  [[nodiscard]] std::uint64_t given_quota() const { return quota_; }
+  /// These two are as the settings have them.
   [[nodiscard]] Duration replay_window() const { return window_; }
   [[nodiscard]] Duration least_window() const { return std::min(window_, least_window_); }
 
@@ -50,6 +49,11 @@ class Room {
   [[nodiscard]] std::uint64_t quota() const;
   [[nodiscard]] bool at_quota() const { return used() >= quota(); }
   [[nodiscard]] std::string describe_quota() const;
+  /// The most that readers which allow a gap may be owed together. The rest is for the replay window, and for
+  /// what is written until a cut has been trimmed.
+  [[nodiscard]] std::uint64_t share_for_gaps() const { return std::max(quota(), small_backlog()) / 2; }
+  /// One of this size is not what fills a disk, and is not worth a deadline or a gap.
+  [[nodiscard]] std::uint64_t small_backlog() const { return std::min(quota_, std::uint64_t{8} << 20U); }
 
  private:
   /// Many readers can shelve far more than this before a round shows them as stragglers.

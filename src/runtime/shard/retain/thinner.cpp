@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "history/batch.hpp"
+#include "history/subscribers.hpp"
 #include "shard/recover/round.hpp"
 
 namespace tw::shard {
@@ -36,9 +37,9 @@ Needs needs_of(const ShardSpec& spec, const Round& round) {
     for (const Channel channel : spec.outbound[link].channels)
       need(channel, round.checkpoint.outbound.at(link).clear + 1);
   }
-  for (std::size_t subscriber = 0; subscriber < spec.subscribers.size(); ++subscriber) {
-    need(spec.subscribers[subscriber].channel, round.checkpoint.subscribers.at(subscriber).index);
-  }
+  const std::vector<SubscriberSpec> subscribed = history::subscribers_in(spec, round.checkpoint.settings);
+  for (std::size_t each = 0; each < subscribed.size(); ++each)
+    need(subscribed[each].channel, round.checkpoint.subscribers.at(each).index);
   return needs;
 }
 

@@ -36,13 +36,13 @@ Index DurablePlaces::first_unread() const {
 
 void DurablePlaces::pass(const storage::Entry& entry) {
   messages_.resize(parts_.spec.own_channels());
-  for (const SubscriberSpec& subscriber : parts_.spec.subscribers) messages_[subscriber.channel] = 0;
+  for (const SubscriberSpec& subscriber : parts_.tables.subscribed) messages_[subscriber.channel] = 0;
   history::scan_batch(*entry.payload, [this](const history::Emit& emit) { ++messages_[emit.channel]; });
   for (const SubscriberOutputs& outputs : parts_.tables.durables) {
     const history::Cursor place = places_[outputs.front()];
     if (place.index != entry.index) continue;
     std::uint32_t messages = 0;
-    for (const std::uint32_t each : outputs) messages += messages_[parts_.spec.subscribers[each].channel];
+    for (const std::uint32_t each : outputs) messages += messages_[parts_.tables.subscribed[each].channel];
     if (messages > place.taken) {
       at_message_[outputs.front()] = place;
     } else {

@@ -11,8 +11,12 @@ namespace tw::shard {
 class DurablePlaces {
  public:
   DurablePlaces(const LeaderParts& parts, std::vector<history::Cursor>& places)
-      : parts_(parts), places_(places), at_message_(parts.spec.subscribers.size(), history::Cursor{0}) {}
+      : parts_(parts), places_(places) {
+    start_over();
+  }
 
+  /// Call when the subscribers have changed.
+  void start_over() { at_message_.assign(places_.size(), history::Cursor{0}); }
   /// Reads a little of the log. Returns whether to call it again at once.
   bool advance();
 

@@ -80,6 +80,11 @@ std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, hi
   if (share.call != calls_) share = {calls_};
   if (share.spent >= time_per_sink) return Retry{cursor, now};
   const Retry failed{.cursor = cursor, .at = now + retry_delay, .failed_tag = effect.tag.time};
+  const history::ReaderId reader{history::ReaderId::Kind::sink, effect.federate};
+  const history::Cut* cut = tables_.cuts.empty() ? nullptr : tables_.cut_of(reader);
+  if (cut != nullptr && cut->entry > parts_.gate.released()) return Retry{cursor, now + wait_for_load};
+  // The last record of the sinks' places may be older than the cut.
+  if (cut != nullptr && cursor < cut->end) return std::nullopt;
   if (state_.members[effect.federate].quarantined) return failed;
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
   const history::Binding& binding = order::binding_at(state_, effect.federate, effect.tag.time);
@@ -92,11 +97,14 @@ std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, hi
     order::destroy(state_.members[effect.federate].id, sink);
     opened_with_[effect.federate] = binding;
   }
-  if (deliver(effect, found.type)) return std::nullopt;
+  if (deliver(effect, found.type, cut != nullptr ? cut->lost : MessageGap{})) {
+    if (cut != nullptr) tables_.forget_cut(reader);
+    return std::nullopt;
+  }
   return Retry{.cursor = cursor, .at = failed.at, .failed_tag = failed.failed_tag, .explained = true};
 }
 
-bool SinkFeed::deliver(const history::Effect& effect, const abi::Type* type) {
+bool SinkFeed::deliver(const history::Effect& effect, const abi::Type* type, const MessageGap& gap) {
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
@@ -111,8 +119,8 @@ bool SinkFeed::deliver(const history::Effect& effect, const abi::Type* type) {
     const Lag lag =
         clock_log_.ages().lag_of(input, effect.tag.time, std::max(served_at_, parts_.engine.now()));
     const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
-    sink->deliver(
-        {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
+    sink->deliver({input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload,
+                   spec.deadline, gap});
   });
   if (timed && !failure)
     parts_.observer.released(parts_.spec, effect.federate, effect.tag, began, tables_.totals);
@@ -220,6 +228,7 @@ bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
 bool SinkFeed::catch_up(Duration now) {
   if (retries_.empty()) return false;
   begin_call();
+  follow_cuts();
   std::vector<Retry*> due;
   for (auto& [sink, retry] : retries_) {
     if (!state_.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
@@ -269,7 +278,17 @@ std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
   return found == retries_.end() ? std::nullopt : found->second.failed_tag;
 }
 
+void SinkFeed::follow_cuts() {
+  for (const history::SinkPlace& place : tables_.sink_places.behind) {
+    const auto retry = retries_.find(place.sink);
+    if (retry == retries_.end() || retry->second.cursor >= place.cursor) continue;
+    retry->second.cursor = place.cursor;
+    unrecorded_ = true;
+  }
+}
+
 void SinkFeed::update_places() {
+  follow_cuts();
   Index& done = tables_.sinks_done;
   done = next_ - 1;
   history::SinkPlaces& places = tables_.sink_places;

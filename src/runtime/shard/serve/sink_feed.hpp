@@ -68,7 +68,9 @@ class SinkFeed {
   /// Returns how the sink is to go on, unless it has taken the message.
   std::optional<Retry> offer(const history::Effect& effect, history::Cursor cursor, Duration now);
   /// A sink that is not open is opened with `type`.
-  bool deliver(const history::Effect& effect, const abi::Type* type);
+  bool deliver(const history::Effect& effect, const abi::Type* type, const MessageGap& gap);
+  /// Moves the sinks that are behind past what was cut for them.
+  void follow_cuts();
   void update_places();
   [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
 

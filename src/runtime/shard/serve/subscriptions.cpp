@@ -32,21 +32,18 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   const auto refuse = [&](std::string reason) {
     reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)});
   };
+  follow_renumbering();
   std::vector<Channel> channels = request.channels;
   std::uint32_t durable = none;
   std::map<Channel, Index> later_starts;
   Bookmark place{{parts_.gate.released() + 1}};
   if (!request.durable.empty()) {
-    const auto& known = parts_.spec.subscribers;
-    const auto found = std::ranges::find(known, request.durable, &SubscriberSpec::name);
-    if (found == known.end())
+    const std::vector<SubscriberSpec>& known = tables_.subscribed;
+    durable = first_output_of(known, request.durable);
+    if (durable == none)
       return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
-    const SubscriberOutputs outputs =
-        outputs_with(parts_.spec, static_cast<std::uint32_t>(found - known.begin()));
-    durable = outputs.front();
-    for (const std::uint32_t each : outputs) {
-      if (tables_.acknowledged[each] < tables_.acknowledged[durable]) durable = each;
-    }
+    const SubscriberOutputs outputs = outputs_with(known, durable);
+    durable = least_acknowledged(durable);
     place.cursor = tables_.acknowledged[durable];
     channels.clear();
     for (const std::uint32_t each : outputs) {
@@ -83,6 +80,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
             .reading = {std::move(channels), parts_.spec},
             .place = place,
             .durable = durable,
+            .name = request.durable,
             .later_starts = std::move(later_starts),
             .certificate = certificate};
   if (request.ticket) {
@@ -131,6 +129,7 @@ void Subscriptions::forget(ClientId client) {
 }
 
 void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
+  follow_renumbering();
   const auto found = feeds_.find(client);
   const protocol::Refused refusal{.reason =
                                       "only a durable subscriber acknowledges, and only what it was sent"};
@@ -147,6 +146,43 @@ void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
     parts_.note(note);
   }
   parts_.reply_after_commit(client, protocol::Acknowledged{position});
+}
+
+void Subscriptions::follow_renumbering() {
+  if (std::exchange(renumberings_, tables_.renumberings) == tables_.renumberings) return;
+  durable_places_.start_over();
+  for (auto next = out_of_step_.begin(); next != out_of_step_.end();) {
+    Feed& feed = *next++->second;
+    if (feed.durable == none) continue;
+    const std::uint32_t first = first_output_of(tables_.subscribed, feed.name);
+    if (first != none) {
+      feed.durable = least_acknowledged(first);
+      continue;
+    }
+    parts_.reply_after_commit(
+        feed.client, protocol::Refused{.reason = fmt::format(
+                                           "an apply has removed the durable subscriber \"{}\"", feed.name)});
+    forget(feed.client);
+  }
+}
+
+std::uint32_t Subscriptions::least_acknowledged(std::uint32_t output) const {
+  return std::ranges::min(outputs_with(tables_.subscribed, output), {},
+                          [this](std::uint32_t each) { return tables_.acknowledged[each]; });
+}
+
+bool Subscriptions::skip_cut(Feed& feed, Duration now) {
+  if (feed.durable == none || tables_.cuts.empty()) return true;
+  const history::Cut* cut = tables_.cut_of(
+      {history::ReaderId::Kind::subscriber, outputs_with(tables_.subscribed, feed.durable).front()});
+  if (cut == nullptr || feed.place.cursor >= cut->end ||
+      feed.place.cursor < tables_.acknowledged[feed.durable])
+    return true;
+  if (cut->entry > parts_.gate.released()) return false;
+  if (!feed.unsent.empty()) speak(feed, now, std::nullopt);
+  feed.place.cursor = cut->end;
+  reply(parts_.network, feed.client, protocol::Skipped{cut->from, cut->end, cut->lost});
+  return true;
 }
 
 void Subscriptions::skip_quiet_stretch(Feed& feed) const {
@@ -367,6 +403,7 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
+  follow_renumbering();
   bound_feeds_of_past_holders();
   if (stopped_after) all_fall_out_of_step();  // Each is to be told when it has had everything.
   const Index old_head = head_;
@@ -396,6 +433,7 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
       wake = std::min(wake, now + congestion_retry);
       continue;
     }
+    if (!skip_cut(feed, now)) continue;  // Its commit brings a turn.
     skip_quiet_stretch(feed);
     Reading::Progress progress = Reading::Progress::waiting;
     if (borrows(feed)) {

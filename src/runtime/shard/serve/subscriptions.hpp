@@ -47,6 +47,7 @@ class Subscriptions {
     Reading reading;
     Bookmark place;  // While it is in step, its cursor is `head_` instead.
     std::uint32_t durable = none;
+    std::string name;  // Of a durable subscriber.
     std::optional<Lenders> lenders;
     Duration speak_at = Duration::min();
     std::optional<Tag> told_of_stop;
@@ -103,6 +104,12 @@ class Subscriptions {
   void end_after_open_entry(ClientId client);
   void refuse_holder(ClientId client, const char* reason);
   void refuse_lost(ClientId client, const Feed& feed);
+  /// Call before using a feed's `durable`, since `apply` may have added or removed subscribers.
+  void follow_renumbering();
+  /// Of the subscriber's outputs. They differ only after a change.
+  [[nodiscard]] std::uint32_t least_acknowledged(std::uint32_t output) const;
+  /// Takes the feed past what was cut for it. Returns false if that has yet to be committed.
+  bool skip_cut(Feed& feed, Duration now);
   /// The log may have let go of what lies between a durable subscriber's acknowledgement and its place.
   void skip_quiet_stretch(Feed& feed) const;
   /// Whether its next entry is one that only other copies may have.
@@ -122,6 +129,7 @@ class Subscriptions {
   NodeId node_;
   const Trimmer& trimmer_;
   DurablePlaces durable_places_{parts_, tables_.subscribers};
+  std::uint64_t renumberings_ = tables_.renumberings;
   std::map<ClientId, Feed> feeds_;
   std::map<ClientId, Feed*> out_of_step_;
   std::size_t channels_in_step_ = 0;

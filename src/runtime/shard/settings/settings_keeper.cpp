@@ -48,7 +48,7 @@ SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, 
     : parts_(parts),
       engine_(engine),
       sinks_(sinks),
-      settings_(tables.settings),
+      tables_(tables),
       desk_(parts, tables, epoch),
       wake_(std::move(wake)) {
   if (settings_.hold) engine.hold_for_settings(*settings_.hold);
@@ -215,6 +215,7 @@ Duration SettingsKeeper::poll(Duration now) {
     }
     settings_.version = incoming_->version;
     settings_.shared = std::move(incoming_->shared);
+    tables_.follow_subscribers(parts_.gate.open_index());
     engine_.seating().put_in_use(std::move(incoming_->in_use));
     incoming_.reset();
     awaited_since_ = forever;

@@ -66,7 +66,8 @@ class SettingsKeeper {
   const LeaderParts& parts_;
   order::Engine& engine_;
   const SinkFeed& sinks_;
-  history::ShardSettings& settings_;
+  Tables& tables_;
+  history::ShardSettings& settings_ = tables_.settings;
   SettingsDesk desk_;
   std::function<void()> wake_;
   std::optional<CodeId> awaited_module_;

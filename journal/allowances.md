@@ -1,0 +1,61 @@
+# An allowance for each reader
+
+**The problem.** A guard acts only on logged input, a saved message stays until it is read, and a disk is finite. So one archiver that stayed away first blinded the guards of its shard, at the quota, and then stopped them, at the disk's limit (`absent-reader-stops-brakes`). [An earlier attempt](bug-backlog-stops-brakes.md) held back only the writers, and was undone. No scheme can keep both the messages and the brakes, so the file now chooses, with `when_full`.
+
+## What was built
+
+- `Debts` counts the bytes that the log keeps for each reader, by reading committed entries in spare time. It stays one review behind, so a reader that keeps up costs no read. The counts are in each checkpoint, and replace `Untaken` and its look-back of 64 MiB.
+- `Cutter` logs a `Cut`, which moves the reader's place as an acknowledgement would. Trimming and thinning did not change. It reads what it drops, so the count and the tags are exact.
+- A cut does not move what a subscriber has *acknowledged*. The gap lies between the two, so whoever resumes before its end is told, also after a failover or a change.
+- `Held` says that the shard is paused, and a link's `Subscribe` says that its receiver is full.
+- `verify` follows each durable subscriber's messages: each is acknowledged, counted by a `Cut`, or still before no checkpoint's place.
+
+| Choice | Other options, and why not |
+|---|---|
+| Count a reader's own messages, and the headers that it pins | The log's size from its place on needs no counter. But it charges a quiet reader for a busy neighbour, and would drop sooner than the file says. |
+| Read the log again, in spare time | Counting each batch as it is released puts a second scan on every commit's path. |
+| At most 16 portions for each reader, of which one stops counting as soon as the reader enters it | Exact subtraction must read what was acknowledged before thinning erases it. This errs low by about an eighth, which is the safe side for a cut. |
+| With no `allowance`, readers with gaps share half of the room | "All that is left" cuts only at the quota, and a trim comes a round later. Ingress would be refused meanwhile, which blinds the guards. |
+| An unstated `when_full` means `"stop"`, with a warning | An error would refuse files that follow the earlier manual. |
+
+The find's script, with `when_full = "gap"`, wrote 8 MB/s for 36 s on a disk of 160 MiB. The brake went on deciding with no lag, and the log stayed between 8 and 20 MiB for a quota of 16.
+That quota is 2 s of its messages, and a cut is trimmed only after the next round of snapshots, which may be 2 s away. So a shard whose quota is that small still refuses ingress now and then.
+
+## The two failover bugs
+
+| Find | Cause | Fix |
+|---|---|---|
+| `failovers-fill-disk-for-good` | A new leader does not know its followers' room until its first commit. | It waits for that commit, but only if its log says that the shard was paused. [The earlier tries](bug-failovers-fill-disk-for-good.md) made every leader with a backlog wait, and so held tags in shards that had room. |
+| `failovers-fill-disk-beside-away-sink` | It had not been traced. Each new session of a link forgot that the receiver was full, and sent one window of 2 MiB before the first acknowledgement said so again. | The subscription says so. |
+
+## Live subscribers
+
+A durable subscriber is only a place and an allowance, so `apply` adds and removes one with the shared settings. Each shard edits its list at the entry that logs them, and the log numbers subscribers by the list in force. A replay that begins before its checkpoint, for a straggler, passes over their records until then.
+Numbers that are never reused would have spared that, but a subscriber of a bank has thousands, and each removed one would stay in every checkpoint.
+
+A node's directory knows only the plan. It learns of added subscribers from its own shards, and a client that is told "unknown" asks the nodes of the deciding shard. A name keeps its outputs for a generation, so any node's answer is right.
+
+## Timers owe no past
+
+After an outage, the reference port made up every tick before its brakes were fresh. A periodic timer now skips by default if it feeds a sink with a deadline, and nothing that keeps a record. The design said "devices", but the port's drives have a `command_period` only when they are pinned, so the deadline is the sign.
+
+A trial set `skip` by hand on the same timers, with every node of four killed for 3 s in a run of 14 s. The host was busy, and each was run once.
+
+| | Missed of 3.6 million | p99.9 of the rest | Cores |
+|---|---|---|---|
+| Catching up | 2,399,223 | 4,400 ms | 5.36 |
+| Skipping | 1,346,726 | 302 ms | 4.03 |
+
+Skipped ticks count as missed, and the 3 s alone are 900,000. `pose` also feeds billing, so it still catches up.
+A timer that has caught up so far goes on doing so. Otherwise an unchanged file would no longer fit its stored plan, and every upgrade would take a change.
+
+## Not built
+
+| Part | Why, and what is known |
+|---|---|
+| Gaps on links | The receiver's position, its overtaken ranges, `verify`'s check of links and a change's hand-over would each need the cut. The one known issue of that kind, `waiting-ledger-stops-remote-guard`, has a `complete` reader, which may have no gap anyway. It needs a position for each channel of a link. |
+| `large-waiter-keeps-shard-full` | It is about draining a shard's own federates, which no allowance covers. |
+| Room that a node sets aside for stated allowances | The fixed 128 MiB stays. It covers uncommitted work and senders' windows, which exist with no allowance stated, so an allowance cannot replace it. A bulk shard already leaves a ninth of its disk. |
+| The hours that an allowance lasts, in `check` | The plan has no sizes of messages. |
+
+A client that misses a whole generation asks for a subscriber's outputs in that one, which knows only its plan. For one that was added live, it may then pass on again what it had not acknowledged, with the same ids. That was read, and not tried.
