@@ -18,8 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration between_downloads = 10ms;
 constexpr Duration patience_with_download = 5s;
 constexpr Duration turn_of_the_combiner = 1s;
-/// The first nodes keep the verdict and every part, so that no one disk has the only copy of them.
-constexpr std::size_t most_keepers = 3;
+constexpr std::size_t most_keepers = change::Order::most_keepers;
 
 using Nodes = std::span<const protocol::NodeEntry>;
 
@@ -233,7 +232,8 @@ class Changer {
     protocol::GenerationEnd end = change::end_of(exports);
     std::filesystem::remove_all(pack_);
     const auto [review, identity, starts] =
-        change::combine(std::move(exports), after, pack_, {.drops = order_.drops, .is_applied = true});
+        change::combine(std::move(exports), after, pack_,
+                        {.drops = order_.drops, .is_applied = true, .keepers = order_.keepers()});
     if (review.refused()) return {.obstacles = review.refusals()};
     for (std::size_t node = 0; node < order_.nodes.size(); ++node)
       folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),

@@ -52,8 +52,9 @@ change::Review StoppedChange::foresee() {
   order_.before = exports.front().identity;
   for (const change::Export& each : exports)
     last_common_tag_ = std::max(last_common_tag_, change::latest_edition(each.shards).last_common_tag);
-  review = change::combine(std::move(exports), after_, {},
-                           {.drops = order_.drops, .dry_run = true, .is_applied = true})
+  review = change::combine(
+               std::move(exports), after_, {},
+               {.drops = order_.drops, .dry_run = true, .is_applied = true, .keepers = order_.keepers()})
                .review;
   needed_ports_ = review.needed_ports;
   return review;

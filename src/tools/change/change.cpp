@@ -179,6 +179,24 @@ Manifest write_pack(const fs::path& pack, const folder::Identity& before, const 
   return manifest;
 }
 
+std::vector<NodeRoom> rooms_of(const std::vector<Export>& exports) {
+  std::vector<NodeRoom> rooms;
+  rooms.reserve(exports.size());
+  for (const Export& each : exports) rooms.push_back({each.folder.node, each.room, to_bytes(each).size()});
+  return rooms;
+}
+
+PackSizes sizes_of(std::size_t plan_bytes, const CarriedWithCode& carried,
+                   const std::vector<WrappedPieces>& records) {
+  PackSizes sizes{.common = plan_bytes};
+  for (const folder::StoredModule& module : carried.code.code) sizes.common += to_bytes(module.files).size();
+  for (ShardId shard = 0; shard < carried.seeds.size(); ++shard) {
+    std::uint64_t& bytes = sizes.shards.emplace_back(to_bytes(records.at(shard)).size());
+    for (const SeedEntry& entry : carried.seeds[shard]) bytes += entry.batch.size();
+  }
+  return sizes;
+}
+
 /// What a `combine` that was cut short has left may be written over.
 void require_room_for_pack(const fs::path& pack) {
   if (!fs::exists(pack)) return;
@@ -379,12 +397,17 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
                  const Options& options) {
   auto [before, plan_file] = ending_plan(exports);
   require_every_node(before.cluster, exports, options);
+  const std::size_t plan_bytes = plan_file.size();  // The new one is about as large.
+  const std::vector<NodeRoom> rooms = options.is_applied ? rooms_of(exports) : std::vector<NodeRoom>{};
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
   const protocol::GenerationEnd end{.logs = end_of(exports).logs};
   CarriedWithCode carried =
       carry_exports(before, exports, after, records, options, options.is_applied ? From::apply : From::stop);
   Combined combined{std::move(carried.review)};
-  if (options.dry_run || carried.seeds.empty()) return combined;
+  if (options.is_applied && !carried.seeds.empty())
+    combined.review.obstacles =
+        find_lack_of_room(after.plan, sizes_of(plan_bytes, carried, records), rooms, options.keepers);
+  if (options.dry_run || carried.seeds.empty() || combined.review.refused()) return combined;
   combined.identity =
       write_pack(pack, exports.front().identity, exports, after.plan, carried, records, end).after;
   combined.review.made = true;

@@ -23,6 +23,7 @@ struct Options {
   bool dry_run = false;
   Progress progress = [](const std::string&) {};
   bool is_applied = false;  // By `apply --stop`. The nodes have stopped for it, even if it alters nothing.
+  std::vector<std::string> keepers{};  // Of such a change, as in its Order.
 };
 
 /// The whole change, where `data` holds every node's folder. One that was cut short is finished first.

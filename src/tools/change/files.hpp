@@ -3,6 +3,7 @@
 // The files that go from host to host during a change. docs/formats.md describes them.
 
 #include "change/carry_records.hpp"
+#include "change/room.hpp"
 #include "change/seed.hpp"
 #include "folder/code_bundle.hpp"
 #include "folder/files.hpp"
@@ -55,6 +56,7 @@ struct Export {
   std::vector<KeptModule> code{};
   std::vector<TypeCode> first_modules{};   // None if the folder is from before format 6.
   std::vector<TypeCode> device_modules{};  // What its drivers and devices last ran. A backup has none.
+  DiskRoom room{};
 };
 
 namespace old {

@@ -216,6 +216,7 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
     for (int tries_left = 3; running && !copy.trouble.empty() && tries_left > 0; --tries_left) copy = read();
   }
   export_modules(folder, saved);
+  saved.room = measure_room(folder.path());
   return saved;
 }
 

@@ -36,6 +36,14 @@ struct Order {
   std::vector<CodeId> modules;
   Drops drops;
   std::vector<protocol::NodeEntry> nodes;  // The first combines.
+
+  /// The first nodes keep the verdict and every part, so that no one disk has the only copy of them.
+  static constexpr std::size_t most_keepers = 3;
+  [[nodiscard]] std::vector<std::string> keepers() const {
+    std::vector<std::string> names(std::min(most_keepers, nodes.size()));
+    std::ranges::transform(std::span{nodes}.first(names.size()), names.begin(), &protocol::NodeEntry::name);
+    return names;
+  }
 };
 
 namespace old {

@@ -1,0 +1,41 @@
+#include "change/room.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tw::change {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
+
+/// One shard of 100 MiB has its copies on b, c and d.
+std::vector<std::string> lack_of_room(std::array<std::uint64_t, 4> free, std::string_view disks = "1234") {
+  Plan plan;
+  std::vector<NodeRoom> nodes;
+  for (std::size_t node = 0; node < free.size(); ++node) {
+    const std::string name(1, "abcd"[node]);
+    plan.cluster.nodes.push_back({name});
+    nodes.push_back(
+        {name, {std::string(1, disks[node]), free[node] * mebibyte}, node == 0 ? 0 : 100 * mebibyte});
+  }
+  plan.shards = {{.copies = {{1}, {2}, {3}}}};
+  return find_lack_of_room(plan, {{100 * mebibyte}}, nodes, std::vector<std::string>{"a", "b", "c"});
+}
+
+TEST(RoomForAChange, DependsOnEachNodesPartInIt) {
+  EXPECT_THAT(lack_of_room({400, 628, 628, 428}), IsEmpty());
+  EXPECT_THAT(
+      lack_of_room({399, 628, 627, 427}),
+      ElementsAre(HasSubstr("disk of a, which has 399"), HasSubstr("disk of c"), HasSubstr("disk of d")));
+}
+
+TEST(RoomForAChange, IsAddedUpForNodesThatShareADisk) {
+  EXPECT_THAT(lack_of_room({400, 1000, 1000, 428}, "1223"),
+              ElementsAre(HasSubstr("1257 MiB on the disk of b, c")));
+}
+
+}  // namespace
+}  // namespace tw::change
