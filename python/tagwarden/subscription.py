@@ -86,7 +86,7 @@ class Subscription(Scoped, Generic[T]):
         return self._core.cursor()
 
     def take_gap(self) -> Gap | None:
-        """What was dropped before the messages that were given out since the last call, if the file allows it."""
+        """What was dropped before its place since the last call, if the file allows it a gap."""
         return self._core.take_gap()
 
     def acknowledge(self) -> None:

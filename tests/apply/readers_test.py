@@ -124,8 +124,9 @@ class ReaderTest(deployments.DeploymentTest):
         self.begin_with_readers(SCANS)
         self.await_a_gap()
         self.put_in_force(self.file(SCANS.replace(', allowance = "64KiB"', ""), meters=2), "--stop")
-        said = subprocess.run([sys.executable, "-c", READ_ONE, BUILD / "lib/python3/dist-packages", self.cluster],
-                              text=True, capture_output=True)
+        packages = BUILD / "lib/python3/dist-packages"
+        said = subprocess.run([sys.executable, "-c", READ_ONE, packages, self.cluster], text=True,
+                              capture_output=True)
         self.assertEqual(said.returncode, 0, said.stderr)
         first, missed, again = said.stdout.split()
         self.assertEqual((int(first), again), (int(missed) + 1, "None"))
@@ -139,7 +140,8 @@ class ReaderTest(deployments.DeploymentTest):
         self.begin_with_readers(ARCHIVE)
         self.await_a_gap()
         # The stop waits that long for the sink.
-        self.put_in_force(self.file(ARCHIVE.replace(', allowance = "64KiB"', ""), meters=2), "--stop", timeout="15s")
+        roomy = self.file(ARCHIVE.replace(', allowance = "64KiB"', ""), meters=2)
+        self.put_in_force(roomy, "--stop", timeout="15s")
         (self.folder / "back").touch()
         first, missed, second, again = self.printed(4)[:4]
         self.assertGreater(missed, 0)
