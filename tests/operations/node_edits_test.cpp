@@ -170,8 +170,8 @@ TEST_F(EditedNodes, ANodeThatWaitsToBeAddedOutlastsAnApplyWithAStop) {
   edit({3}, {});
   start_host(3);
   nodes_[3]->await_text("waits to be added");
-  write("books.toml", fmt::format("module = \"{}\"\n{}retention.incident_quota = \"128MiB\"\n", module_,
-                                  three_ledgers));
+  write("books.toml",
+        fmt::format("module = \"{}\"\n{}retention.incident_quota = \"128MiB\"\n", module_, three_ledgers));
   Program& change = start({"apply", "books.toml", "--cluster=cluster-of-0.toml", "--stop", "--timeout=60s"});
   ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
   ASSERT_NO_FATAL_FAILURE(apply()) << nodes_[3]->err();
