@@ -276,6 +276,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
                                    ? &state_.channels[stepper_.present().front()->channel].last_payload
                                    : nullptr;
   for (const abi::Effects::Write& write : effects.writes) {
+    if (effects.writes.size() > 1) fetch_for_later_writes(write);
     if (write.action) continue;
     const Channel channel = stepper_.channel_of(write);
     state_.channels[channel].last_payload =
@@ -288,6 +289,17 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   if (!effects.request_stop) return;
   note(history::StopRequest{federate});
   request_stop(furthest_);
+}
+
+// A zone writes to each of its members, and the sweep's scout has fetched only the first.
+void Engine::fetch_for_later_writes(const abi::Effects::Write& write) const {
+  constexpr std::ptrdiff_t writes_a_link = 3;
+  const auto& writes = stepper_.effects().writes;
+  fetch_for_messages(state_, [&](std::ptrdiff_t links) -> const ChannelState* {
+    const std::ptrdiff_t later = &write - writes.data() + (3 - links) * writes_a_link;
+    if (later >= std::ssize(writes) || writes[later].action) return nullptr;
+    return &state_.channels[stepper_.channel_of(writes[later])];
+  });
 }
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {

@@ -181,6 +181,7 @@ class Engine {
   bool may_begin(std::uint32_t federate, Tag first);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
+  void fetch_for_later_writes(const abi::Effects::Write& write) const;
   /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
   void take_up_backlog(Time earliest);
   void set_stop(Tag tag, bool requested);
