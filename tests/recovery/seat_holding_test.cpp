@@ -63,6 +63,42 @@ together = true)",
   EXPECT_EQ(gateway.saved, gateway.items.size());
 }
 
+TEST(SeatHolding, ALongSilentSeatIsTimedOutOnceForAllTheTagsThatAreDue) {
+  Zone zone{{.seats = 20, .pool = R"(expire_after = "10s"
+[federate.picture]
+type = "Picture"
+maxwait = "auto"
+[budget.soon]
+federates = "picture"
+within = "40ms"
+[[connect]]
+from = "moves"
+to = "picture.moves"
+together = true)"}};
+  Zone::Caller& gateway = zone.caller();
+  gateway.take_seat("vanished");
+  std::vector<Seat> seats;
+  while (seats.size() < 19) seats.push_back(gateway.take_seat(fmt::format("sound-{}", seats.size())));
+  zone.run_until(std::max(zone.now(), seats.back().first_tag.time) + 500ms);
+  constexpr std::size_t frames = 100;
+  for (std::size_t frame = 0; frame < frames; ++frame, zone.run_for(5ms)) {
+    for (Time at = zone.now(); const Seat& seat : seats) {
+      gateway.move(seat, at -= 100us);
+      gateway.advance(seat, zone.now());
+    }
+    gateway.send();
+  }
+  const Placement picture = zone.find("picture");
+  const auto count = [&](const auto& records) {
+    return std::ranges::count_if(records,
+                                 [&](const auto& each) { return each.federate == picture.federate; });
+  };
+  EXPECT_GE(count(zone.records<history::Step>(picture.shard)), 18 * frames);
+  EXPECT_THAT(count(zone.records<history::Timeout>(picture.shard)),
+              testing::AllOf(testing::Ge(frames), testing::Lt(4 * frames)));
+  EXPECT_EQ(zone.verify(false).violations.count, 0U);
+}
+
 TEST(SeatHolding, APauseOfTheShardExcusesOnlyItsOwnLength) {
   Zone zone{{.pool = R"(expire_after = "4s")", .copies = 1}};
   const Seat seat = zone.caller().take_seat("AGV-1");

@@ -163,13 +163,13 @@ bool Waits::is_runnable(std::uint32_t sender, Tag event, Time heard) {
   return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now() || is_expired(sender, heard);
 }
 
-Tag Waits::last_overdue_event(std::uint32_t federate, Tag event, Time heard) const {
+Tag Waits::last_event_through(std::uint32_t federate, Tag event, Time time) const {
   const Member& member = state_.members[federate];
   if (!member.fan_in || member.type->reply_inputs != 0 || member.seated || member.maxwait == forever ||
       member.maxwait < state_.maxwait_of(federate).most)
     return event;
-  const Tag limit = std::min(Tag{std::min(heard - member.patience(), event.time + longest_closing)},
-                             state_.stop.value_or(Tag::never()));
+  const Tag limit =
+      std::min(Tag{std::min(time, event.time + longest_closing)}, state_.stop.value_or(Tag::never()));
   member.fan_in->queued.each_through(
       limit, [&](const Input& input) { event = later(event, input.queue.next_tag()); });
   return event;
@@ -179,24 +179,29 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   Member& member = state_.members[federate];
   agenda_[federate] = true;
   if (member.quarantined || (state_.stop && event > *state_.stop)) return;
-  const Tag last = last_overdue_event(federate, event, heard);
+  const Tag overdue = last_event_through(federate, event, heard - member.patience());
+  std::optional<Tag> due;  // Nobody waits for a seat that is long silent, so its range need not be overdue.
   member.each_input_open_at(event, [&](Input& input) {
     const std::uint32_t position = member.position_of(input);
     Tag needed = member.needed(input, event);
     if (is_settled(federate, input, event) || deadline(federate, input, event) > heard) return;
     // One timeout then does for many steps.
-    if (last > event && input.is_silent_since_timeout() && input.rhythm->period == Duration{} &&
-        deadline(federate, input, last) <= heard)
-      needed = last.next();
+    if (input.is_silent_since_timeout() && input.rhythm->period == Duration{}) {
+      const bool is_dropped = is_long_silent(federate, input, event);
+      if (is_dropped && !due) due = last_event_through(federate, event, heard);
+      const Tag last = is_dropped ? *due : overdue;
+      if (last > event && deadline(federate, input, last) <= heard) needed = last.next();
+    }
     member.time_out(closed_.emplace_back(TimedOut{position, input.known, needed}));
     input.known = needed;
     grace_.note_timeout(input);
   });
-  record_closed(federate, event, last);
+  record_closed(federate, event, overdue, due.value_or(overdue));
 }
 
-void Waits::record_closed(std::uint32_t federate, Tag event, Tag last) {
+void Waits::record_closed(std::uint32_t federate, Tag event, Tag overdue, Tag due) {
   const auto timeout_of = [&](const TimedOut& range) {
+    const Tag last = range.until > due ? due : overdue;
     return history::Timeout{federate, range.input, range.until > last ? last : event, range.from,
                             range.until};
   };

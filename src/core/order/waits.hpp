@@ -89,10 +89,10 @@ class Waits {
   /// Looks at each sender once in a search, and leaves its own senders to be explored.
   bool is_runnable(std::uint32_t sender, Tag event, Time heard);
   void make_urgent(std::uint32_t federate);
-  /// A message of a wide federate from `event` on, whose maxwait is over too and cannot be raised.
-  [[nodiscard]] Tag last_overdue_event(std::uint32_t federate, Tag event, Time heard) const;
+  /// A message from `event` through that time, if the federate is wide and cannot raise its maxwait.
+  [[nodiscard]] Tag last_event_through(std::uint32_t federate, Tag event, Time time) const;
   void time_out(std::uint32_t federate, Tag event, Time heard);
-  void record_closed(std::uint32_t federate, Tag event, Tag last);
+  void record_closed(std::uint32_t federate, Tag event, Tag overdue, Tag due);
 
   State& state_;
   Recorder& recorder_;
