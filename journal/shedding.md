@@ -40,3 +40,29 @@ A timer with `skip` left out ticks only after an outage, so an overloaded shard 
 
 The first version went by the shard's horizon. That was a wrong guess: the first federate of a sweep can keep up while all the others fall behind, and the horizon follows the first. A simulated shard with a quarter too much work was then 660 ms late after 3 s, and skipped nothing. It now stays under 100 ms, and runs over three quarters of its ticks.
 Going by each tick's own age was rejected on paper. A federate whose input is always late would never run.
+
+## Workers that were blocked, and not busy
+
+With the new path for seats and 1,200 vehicles on 16 cores, there were still 25 to 39 takeovers. The first guess was that saturated workers had lost their real-time priority. They had, for 3% of the time, but raising them again from outside left 26 takeovers and fewer decisions on time.
+
+Each worker's running and waiting time, four times a second, showed the cause. Two to four workers of one node would have *neither* for half a second, while their heirs waited under an eighth of the time and so rightly took over. The stacks of twelve such stalls:
+
+| The worker was blocked on | Stalls |
+|---|---|
+| The lock of the address space, in `mprotect` as the allocator grew a heap | 4 |
+| The same, in a page fault while it received a datagram | 3 |
+| The mutex of a log's threads | 2 |
+| An allocator's arena | 3 |
+
+The holders were not traced. But each of those locks is shared with threads of normal priority, and over a hundred of those were waiting for a processor. A backlog needs new memory, so lateness led to the very call that blocked.
+
+| Option | Verdict |
+|---|---|
+| Give the node's other threads real-time priority 1 | Worse, in two runs: 30 and 31% on time against 47%. They then get nothing at all while priority 10 fills the host. |
+| Give them a niceness of -20 | One run was better (65% against 47%), and two were far worse (44 and 80% against 99.99%). Not kept. |
+| **Map each heap whole**, so that the allocator never calls `mprotect` | Kept. With 1,080 vehicles, one run had no takeover and 56 fail-safe stops, against two and 491. The host's other load changed from run to run, so that proves little. |
+| **Mutexes that pass on their waiter's priority**, in the logs and the node's clock | Kept. |
+
+## A silent seat
+
+Nobody waits for a seat that has been silent for 100 ms, so its zone timed it out at every tag of every other vehicle. A range of tags shared a timeout only once they were a whole maxwait old. Now all that are due share one.

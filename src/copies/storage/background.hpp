@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
 #include "storage/flaws.hpp"
 #include "storage/open_log.hpp"
 
@@ -130,7 +131,7 @@ class Background {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::atomic<bool> failed_ = false;
   std::atomic<bool> has_news_ = false;
-  std::mutex mutex_;
+  InheritingMutex mutex_;
   News news_;
 };
 

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/inheriting_mutex.hpp"
 #include "storage/layout.hpp"
 
 namespace tw::storage {
@@ -30,7 +31,7 @@ class Catalog {
   SegmentFile replace_by_thin(Segment thin);
 
  private:
-  mutable std::mutex mutex_;
+  mutable InheritingMutex mutex_;
   Segments segments_;
   std::uint64_t stored_bytes_ = 0;
 };

@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "base/inheriting_mutex.hpp"
 #include "storage/descriptor.hpp"
 
 namespace tw::storage {
@@ -109,7 +110,7 @@ class FileShelf final : public Shelf {
   }
 
   Descriptor file_;
-  std::mutex mutex_;  // Never held during I/O.
+  InheritingMutex mutex_;  // Never held during I/O.
   std::unordered_map<Ticket, Portion> portions_;
   std::uint64_t end_ = 0;
   std::atomic<std::size_t> queued_bytes_ = 0;

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
+
 namespace tw::storage {
 namespace {
 
@@ -125,7 +127,7 @@ class LaneThreads {
 
   JobLane lane_{};
   std::function<void(JobLane)> on_start_;
-  std::mutex mutex_;
+  InheritingMutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   std::deque<Paused> paused_;

@@ -18,6 +18,7 @@
 #include <span>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
 #include "skew/boot_clocks.hpp"
 
 namespace tw::skew {
@@ -130,7 +131,7 @@ class NodeClock {
   std::atomic<int> leaders_ = 0;
   std::atomic<Duration> setting_ahead_{Duration::min()};
 
-  std::mutex mutex_;  // For all that follows, and for changing the first four.
+  InheritingMutex mutex_;  // For all that follows, and for changing the first four.
   Duration tolerance_ = std::chrono::milliseconds{1};
   Duration steered_at_{};
   std::map<NodeId, Sighting> peers_;

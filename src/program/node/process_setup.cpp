@@ -1,6 +1,7 @@
 #include "node/process_setup.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -14,11 +15,26 @@
 #include "storage/followed_folders.hpp"
 
 namespace tw::node {
+namespace {
+
+/// Growing a heap takes a lock on the whole address space, which a starved thread of normal priority may hold
+/// for most of a second. So each heap is mapped whole. Its pages still come only as they are used.
+void map_heaps_whole() {
+  constexpr int heap_bytes = 64 << 20;
+  rlimit data{};
+  ::getrlimit(RLIMIT_DATA, &data);
+  if (data.rlim_cur != RLIM_INFINITY) return;  // That limit counts unused pages too.
+  ::mallopt(M_TOP_PAD, heap_bytes);
+  ::mallopt(M_MMAP_THRESHOLD, heap_bytes / 2);
+}
+
+}  // namespace
 
 void prepare_process(const Options& options) {
   ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
   std::signal(SIGPIPE, SIG_IGN);
   os::cut_forks_loose();
+  map_heaps_whole();
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
