@@ -334,6 +334,27 @@ TEST(AppliedCode, EndsNoTrialBeforeTheOneThatItFollowsThoughAClockWentBack) {
   EXPECT_EQ(second.shared.trial_until, first.shared.trial_until);
 }
 
+TEST(AppliedCode, GivesATrialBackOnlyOnceThoughItsShardRestartsInMidVersion) {
+  Terminal terminal{1, 1, {}, false, 1};
+  ASSERT_EQ(terminal.find("guard[0]").shard, terminal.find("guard[1]").shard);
+  const change::Atlas atlas{terminal.plan()};
+  terminal.set_lag("guard[0]", 30s);
+  const apply::Edit tried = terminal.edit_for({.margin = 5});
+  ASSERT_TRUE(terminal.apply(tried.trial(tried.in_force(), {atlas.find("guard[0]")}, 20s)).is_decided());
+  apply::Draft draft = terminal.edit_for({.margin = 7}).confirmation();
+  draft.confirm(atlas.find("guard[1]"), {.module = later_code<1>().id}, false);  // No node has it yet.
+  const Time from = terminal.apply(draft).from.value();
+  terminal.run_for(1s);
+  terminal.kill(0);
+  terminal.start(0);
+  terminal.set_lag("guard[0]", 30s);
+  terminal.run_for(40s);
+  const auto decisions = terminal.output_of<Decision>("guard[0]");
+  ASSERT_GT(decisions.rbegin()->first, from);
+  for (const auto& [tag, decision] : decisions)
+    ASSERT_EQ(decision.margin, tag < from ? 100 : 7) << to_text(tag);
+}
+
 TEST(AppliedCode, EndsItsTrialInAShardThatHearsNoMore) {
   Terminal terminal;
   terminal.harm_in_all = "some harm";

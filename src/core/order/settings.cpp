@@ -98,6 +98,7 @@ void adopt(State& state, const history::NewSettings& note) {
   member.maxwait = note.maxwait.in_place_of(own->maxwait, member.maxwait);
   if (std::optional<Duration>& chosen = member.open_tag.maxwait)
     chosen = std::clamp(*chosen, note.maxwait.least, note.maxwait.most);
+  own->version = note.version;
   own->maxwait = note.maxwait;
   set_latest_start(member, own->latest_start = note.latest_start);
   state.has_leeway |= note.maxwait.leeway > Duration{};

@@ -164,8 +164,11 @@ std::vector<history::Rebind> SettingsKeeper::rebinds_for(const history::NewSetti
   const std::uint32_t federate = settings.federate;
   const FederateSpec& spec = parts_.spec.federates[federate];
   history::Schedule schedule = parts_.state.schedules[federate];
+  // An earlier leader may have got this far with a version. A trial given back twice would go to later code.
+  const auto& own = parts_.state.own_settings[federate];
   std::vector<history::Rebind> rebinds;
   for (const history::Stretch& stretch : settings.stretches) {
+    if (!stretch.binding && own && stretch.version <= own->version) continue;
     const Time from = std::max(stretch.from, first_open_time(federate));
     if (stretch.version <= settings_.version || from >= stretch.until) continue;
     history::Binding binding = stretch.binding.value_or(schedule.at(stretch.until));
