@@ -8,6 +8,9 @@
 
 namespace tw::client {
 
+/// How a tunnel carries a call. A line suits small frames that come on a beat and have deadlines.
+enum class Carrier : std::uint8_t { courier, line };
+
 /// Frames each way between a client and one part of a node. Use it on its io_context's thread.
 /// No handler runs inside a call to it or after its destruction, and a handler may destroy it.
 class Call {
@@ -32,11 +35,18 @@ class Call {
   /// Whole frames may be appended here, and then flushed.
   virtual Bytes& outgoing() = 0;
   virtual void flush() = 0;
+  /// Sends one frame, which has no prefix. A line makes no special effort for it after `arrive_by`, a steady
+  /// time.
+  virtual void send_by(ByteView frame, Duration /*arrive_by*/) {
+    encode(outgoing(), static_cast<std::uint32_t>(frame.size()));
+    append(outgoing(), frame);
+    flush();
+  }
+  /// For a takeover, which leaves no time to repair a loss.
+  virtual void double_next_datagrams() {}
 
   /// While it is paused the node is held back, once a megabyte or so more has come.
   virtual void pause(bool paused) = 0;
-  /// While it is relaxed, receipts may come a little later, to save packets.
-  virtual void relax(bool /*relaxed*/) {}
   /// A message that is lost need not come again sooner than this after its tag.
   virtual void set_deadline(Duration /*deadline*/) {}
 
@@ -44,6 +54,8 @@ class Call {
   [[nodiscard]] virtual Duration silence() const = 0;
   /// The same, but acknowledgements count too. Those come from a node that is paused or busy.
   [[nodiscard]] virtual Duration dead_air() const = 0;
+  /// Of a line: the steady time since which the node has acknowledged nothing that it was sent, or `forever`.
+  [[nodiscard]] virtual Duration unanswered_since() const { return forever; }
   /// Whether the node's host has answered at all.
   [[nodiscard]] virtual bool reached() const = 0;
 };

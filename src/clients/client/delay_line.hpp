@@ -1,9 +1,8 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <random>
 
-#include "base/working_set.hpp"
+#include "base/prefetch.hpp"
 #include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_age.hpp"
@@ -14,13 +13,8 @@ namespace tw::client {
 /// One direction of a BadRadio. Packets keep their order.
 class DelayLine {
  public:
-  struct Packet {
-    Duration due{};
-    net::Route route = net::Route::datagram;
-    Bytes bytes;
-  };
-
-  DelayLine(BadRadio radio, std::mt19937_64& random) : radio_(std::move(radio)), random_(random) {}
+  /// Both outlive it.
+  DelayLine(const BadRadio& radio, std::mt19937_64& random) : radio_(radio), random_(random) {}
 
   /// Returns false if the packet passes at once.
   bool takes(ByteView packet, net::Route route, Duration now) {
@@ -30,37 +24,46 @@ class DelayLine {
     if (works_at > now && route == net::Route::datagram) return true;
     if (works_at <= now && packets_.empty() && !delays()) return false;
     const Duration jitter{std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(random_)};
-    packets_.tail().push_back({std::max(now, works_at) + radio_.delay + jitter, route, copy_of(packet)});
-    note_items(packets_.tail());
-    look_at_front();
+    const Head head{std::max(now, works_at) + radio_.delay + jitter,
+                    static_cast<std::uint32_t>(packet.size()), route};
+    if (packets_.empty()) due_ = head.due;
+    std::memcpy(grow(packets_.tail(), sizeof head), &head, sizeof head);
+    append(packets_.tail(), packet);
     return true;
+  }
+
+  /// Calls `pass(packet, route)` for each that is due by `now`. That must not give this line another.
+  template <class Pass>
+  void release(Duration now, Pass pass) {
+    while (due_ <= now && !packets_.empty()) {
+      const Head head = front();
+      pass(std::span{packets_.begin() + sizeof head, head.bytes}, head.route);
+      packets_.pop_front(sizeof head + head.bytes);
+      due_ = packets_.empty() ? forever : front().due;
+    }
   }
 
   [[nodiscard]] bool delays() const { return radio_.delay + radio_.jitter > Duration{}; }
   [[nodiscard]] Duration due() const { return due_; }
-  void fetch_if_due(Duration now) const {
-    if (due_ > now) return;
-    prefetch(packets_.begin());
-    prefetch<4>(front_bytes_);
-  }
-  Packet pop() {
-    Packet packet = std::move(packets_.front());
-    packets_.pop_front();
-    look_at_front();
-    return packet;
-  }
+  void fetch_ahead() const { prefetch<4>(packets_.begin()); }
 
  private:
-  void look_at_front() {
-    due_ = packets_.empty() ? forever : packets_.front().due;
-    front_bytes_ = packets_.empty() ? nullptr : packets_.front().bytes.data();
+  struct Head {
+    Duration due{};
+    std::uint32_t bytes = 0;
+    net::Route route = net::Route::datagram;
+  };
+
+  [[nodiscard]] Head front() const {
+    Head head;
+    std::memcpy(&head, packets_.begin(), sizeof head);
+    return head;
   }
 
-  Duration due_ = forever;  // These two spare a look at the queue, which is seldom in the cache.
-  const void* front_bytes_ = nullptr;
-  BadRadio radio_;
+  Duration due_ = forever;  // It spares a look at the queue, which is seldom in the cache.
+  net::FlatQueue<Bytes> packets_;
+  const BadRadio& radio_;
   std::mt19937_64& random_;
-  net::FlatQueue<boost::container::small_vector<Packet, 2>> packets_;
 };
 
 }  // namespace tw::client

@@ -1,70 +1,395 @@
 #include "client/held_seat.hpp"
 
-#include "client/subscription.hpp"
+#include <fmt/core.h>
+
+#include "base/overloaded.hpp"
+#include "client/publisher.hpp"
+#include "client/shared_releases.hpp"
 
 namespace tw::client {
+namespace {
 
-HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options, const std::string& pool,
-                   std::span<const TypedBank> ports, const TypedBank& commands) {
-  auto publisher = std::make_unique<SessionPublisher>(
-      hub, PublisherOptions{.window_bytes = options.window_bytes}, std::nullopt);
-  const Seat seat = publisher->take_silent_seat(pool, options.holder);
-  since_ = seat.since.time;
-  commands_ = make_subscription(hub,
-                                {.ports = {commands.name},
-                                 .timed_for = options.timed_for,
-                                 .seat = seat,
-                                 .deadline = options.schedule.deadline,
-                                 .on_arrival = options.on_arrival},
-                                &commands.schema, commands.facts);
-  for (const TypedBank& bank : ports)
-    ports_.push_back(publisher->raw_ports(seat.name_of(bank.name), bank.schema, bank.facts).at(0));
-  publisher_ = std::move(publisher);
+using namespace std::chrono_literals;
+
+constexpr Duration farewell = 1s;
+constexpr Duration after_temporary_refusal = 100ms;
+/// The difference leaves time to repair a lost promise.
+constexpr Duration silence_promised = 100ms;
+constexpr Duration between_promises = 40ms;
+constexpr Duration between_reviews = 250ms;
+/// Behind a line that has been silent for longer, readings would come too late to be of use. They wait in the
+/// core instead, where the stale ones are dropped.
+constexpr Duration longest_silence = 200ms;
+constexpr std::size_t most_unread_bytes = std::size_t{4} << 20U;
+
+Duration steady_time() { return steady_now().time_since_epoch(); }
+
+std::exception_ptr error_of(const std::string& cause) { return std::make_exception_ptr(ClientError(cause)); }
+
+}  // namespace
+
+HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool)
+    : thread_(hub->thread()),
+      terms_(terms),
+      core_(terms.options.window_bytes),
+      origin_(hub->topology().origin),
+      hub_(std::move(hub)),
+      pool_(std::move(pool)),
+      session_(unique_session_name()) {}
+
+std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool) {
+  std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), terms, std::move(pool))};
+  Hub& first = *seat->hub_;
+  if (!terms.options.timed_for.empty()) seat->releases_ = SharedReleases::of(first, terms.options.timed_for);
+  first.run([&] { seat->connect(shard_of_pool(first.topology().shards, seat->pool_)); });
+  std::unique_lock lock = seat->enter();
+  seat->wait(lock, [&] { return seat->taken_.has_value(); });
+  lock.unlock();
+  Layout layout = seat->look_up(first);
+  first.run([&] {
+    const std::scoped_lock held(seat->mutex_);
+    seat->layout_ = std::move(layout);
+    seat->subscribe();
+  });
+  return seat;
 }
 
-void HeldSeat::begin(std::span<const Tag> promised) {
-  first_tag_ = publisher_->end_silence();
-  together([&] {
-    for (std::size_t port = 0; port < promised.size(); ++port) advance(port, promised[port]);
+HeldSeat::~HeldSeat() {
+  std::jthread crossing = hub_->run([&] {
+    const std::scoped_lock held(mutex_);
+    is_closing_ = true;
+    is_closed_ |= !link_ || is_crossing_ || hub_->is_outdated();
+    if (!is_closed_) failure_ ? link_->reconnect({}) : link_->send(protocol::CloseSession{});
+    return std::move(crossing_);
+  });
+  crossing = {};
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, farewell, [this] { return is_closed_; });
+  lock.unlock();
+  hub_->run([&] {
+    alive_.reset();
+    review_.reset();
+    link_.reset();
   });
 }
 
-void HeldSeat::advance(std::size_t port, Tag next) {
-  if (next > first_tag_) publisher_->try_send(ports_.at(port), {.progress = next});
+HeldSeat::Layout HeldSeat::look_up(Hub& hub) const {
+  const Seat& seat = taken_.value().seat.value();
+  const auto find = [&](const TypedBank& bank) {
+    const std::string name = seat.name_of(bank.name);
+    protocol::Ports found = hub.find_ports(protocol::FindPorts{{name}}, &bank.schema, bank.facts);
+    if (found.generation != hub.topology().generation) throw Unavailable("the federation has just changed");
+    if (found.ports.size() != 1) throw ClientError(name + " is not one port");
+    return found;
+  };
+  Layout layout;
+  protocol::Ports commands = find(terms_.commands);
+  layout.commands = commands.ports.front();
+  layout.source = {layout.commands.name, 0,
+                   std::make_shared<const Schema>(std::move(commands.schemas[layout.commands.schema]))};
+  for (const TypedBank& bank : terms_.ports) {
+    const protocol::PortEntry port = find(bank).ports.front();
+    if (port.ingress == protocol::Ingress::no) throw ClientError(port.name + " is not an ingress port");
+    if (port.ingress != protocol::Ingress::client_tags)
+      throw ClientError(port.name + ": the node stamps this port, so it takes no tag or progress");
+    layout.ports.push_back({port.federate, port.stale_after});
+  }
+  return layout;
 }
 
-bool HeldSeat::try_send(std::size_t port, ByteView payload, Tag tag, Tag next) {
+std::unique_lock<std::mutex> HeldSeat::enter() const {
+  thread_.home.require("client");
+  return std::unique_lock(mutex_);
+}
+
+void HeldSeat::wait(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done) {
+  is_awaited_ = true;
+  hub_->within_timeout(changed_, lock, [&] { return is_done() || failure_; });
+  is_awaited_ = false;
+  if (is_done()) return;
+  if (failure_) std::rethrow_exception(failure_);
+  const std::string refusal = temporary_refusal_;
+  lock.unlock();
+  throw Unavailable(refusal.empty() ? hub_->run([this] { return link_->trouble(); }) : refusal);
+}
+
+void HeldSeat::begin(std::span<const Tag> promised) {
+  std::unique_lock lock = enter();
+  is_promising_ = false;
+  lock.unlock();
+  for (std::size_t port = 0; port < promised.size(); ++port) advance(port, promised[port]);
+  flush();
+}
+
+void HeldSeat::add_promise(const Port& port, Tag next) {
+  core_.add({.federate = port.federate, .progress = next}, later_by(steady_time(), silence_promised));
+}
+
+void HeldSeat::advance(std::size_t port, Tag next) {
+  const std::unique_lock lock = enter();
+  if (failure_) std::rethrow_exception(failure_);
+  if (next > first_tag_ && !core_.is_full()) add_promise(layout_.ports.at(port), next);
+}
+
+bool HeldSeat::try_add(std::size_t port, ByteView payload, Tag tag, Tag next) {
   if (tag < first_tag_) {
     advance(port, next);
     return true;
   }
-  note_items(ports_);
-  return publisher_->try_send(ports_.at(port), {payload, tag, next}).has_value();
+  if (payload.size() > max_payload_bytes) {
+    throw ClientError(fmt::format("{}: a payload of {} bytes is over the limit of {}",
+                                  terms_.ports.at(port).name, payload.size(), max_payload_bytes));
+  }
+  const std::unique_lock lock = enter();
+  if (failure_) std::rethrow_exception(failure_);
+  if (core_.is_full()) return false;
+  const auto [federate, stale_after] = layout_.ports.at(port);
+  core_.add({federate, payload, tag, next}, later_by(steady_time(), stale_after));
+  return true;
 }
 
-std::optional<Received> HeldSeat::next_command() {
-  note_use(this);
-  try {
-    return commands_->next(Duration{});
-  } catch (const Unavailable&) {
-    return std::nullopt;  // The subscription goes on trying, and the watchdog has acted long ago.
+void HeldSeat::flush() {
+  const std::unique_lock lock = enter();
+  if (thread_.is_this_one()) return send_readings();
+  if (std::exchange(is_flush_posted_, true)) return;
+  boost::asio::post(thread_.io, [this, alive = std::weak_ptr(alive_)] {
+    if (alive.expired()) return;
+    const std::scoped_lock held(mutex_);
+    is_flush_posted_ = false;
+    send_readings();
+  });
+}
+
+const Received* HeldSeat::take_command() {
+  const std::unique_lock lock = enter();
+  const bool has_one = core_.take_command(command_);
+  if (!has_one && failure_) std::rethrow_exception(failure_);
+  has_news_.store(core_.unread_bytes() > 0 || failure_, std::memory_order_relaxed);
+  if (!has_one) return nullptr;
+  command_.source = &layout_.source;
+  if (releases_) {
+    const Time now = std::chrono::system_clock::now().time_since_epoch() - origin_;
+    releases_->record({layout_.commands.shard, layout_.commands.federate, command_.tag.time, now});
   }
+  return &command_;
 }
 
 void HeldSeat::begin_sign_off(Sign why) {
-  publisher_->end_silence();
-  if (!sign_off_) sign_off_ = publisher_->send_sign_at_once(ports_.front(), why);
+  std::unique_lock lock = enter();
+  is_promising_ = false;
+  if (is_signing_off_) return;
+  if (failure_) std::rethrow_exception(failure_);
+  is_signing_off_ = true;
+  core_.add({.federate = layout_.ports.front().federate, .sign = why}, forever);
+  lock.unlock();
+  flush();
 }
 
-void HeldSeat::sign_off(Sign why, Duration deadline) {
+void HeldSeat::sign_off(Sign why) {
   begin_sign_off(why);
-  publisher_->wait_saved(sign_off_.value());
-  try {
-    // A report counts a command that nobody has read as missing.
-    while (commands_->next(deadline)) {
-    }
-  } catch (const ClientError&) {  // NOLINT(bugprone-empty-catch): the seat has its next holder.
+  std::unique_lock lock = enter();
+  wait(lock, [this] { return core_.is_saved(); });
+  // A report counts a command that nobody has read as missing.
+  is_awaited_ = true;
+  const auto has_news = [this] { return has_news_.load(); };
+  while (changed_.wait_until(lock, instant_in(terms_.options.schedule.deadline), has_news) &&
+         core_.unread_bytes() > 0) {
+    lock.unlock();
+    take_command();
+    lock.lock();
   }
+}
+
+std::uint64_t HeldSeat::dropped() const {
+  const std::unique_lock lock = enter();
+  return core_.dropped();
+}
+
+void HeldSeat::connect(ShardId shard) {
+  link_ = hub_->link_to(shard,
+                        {.connected = [this](const protocol::ShardStatus&) { greet(); },
+                         .reply = [this](const protocol::Reply& reply) { on_reply(reply); },
+                         .messages = [this](ByteView frame) { on_tick(frame); }},
+                        Carrier::line);
+  review_.emplace(thread_.io, [this] { review(); }).set(between_reviews);
+}
+
+/// All goes in one flight, so that a takeover costs no round trip.
+void HeldSeat::greet() {
+  const std::scoped_lock lock(mutex_);
+  if (is_closed_ || (failure_ && !is_closing_)) return;
+  core_.on_connected();
+  told_clock_.reset();
+  is_paused_ = false;
+  link_->send(protocol::OpenSession{
+      .name = session_, .holder = holder_, .resuming = core_.was_opened(), .unsaved = core_.unsaved()});
+  if (is_closing_) return link_->send(protocol::CloseSession{});
+  if (!taken_) return link_->send(protocol::TakeSeat{pool_, terms_.options.holder});
+  send_readings();
+  subscribe();
+}
+
+void HeldSeat::subscribe() {
+  if (layout_.ports.empty() || link_->leader() == nullptr) return;
+  link_->send(
+      protocol::Subscribe{.channels = {layout_.commands.channel},
+                          .cursor = core_.cursor(),
+                          .ticket = protocol::Ticket{pool_, terms_.options.holder, taken_->seat->since},
+                          .packed = true});
+  link_->leader()->set_deadline(terms_.options.schedule.deadline);
+}
+
+void HeldSeat::send_readings() {
+  Call* const call = link_->leader();
+  if (call == nullptr || failure_ || is_closing_) return;
+  const Duration now = steady_time();
+  if (now - longest_silence > call->unanswered_since()) return;
+  const Duration arrive_by =
+      is_signing_off_ ? net::as_soon_as_may_be : later_by(now, terms_.options.schedule.deadline / 2);
+  for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
+    call->send_by(frame, arrive_by);
+}
+
+void HeldSeat::on_tick(ByteView frame) {
+  std::unique_lock lock(mutex_);
+  const bool is_receipt = protocol::is_of_kind(frame, protocol::receipt_kind);
+  if (is_receipt) core_.on_receipt(protocol::saved_in(frame));
+  const bool has_commands = !is_receipt && core_.on_commands(frame);
+  if (has_commands) has_news_.store(true, std::memory_order_relaxed);
+  if (core_.has_unsent()) send_readings();
+  if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true))
+    link_->leader()->pause(true);
+  if (is_awaited_) changed_.notify_all();
+  lock.unlock();
+  if (has_commands && terms_.options.on_arrival) terms_.options.on_arrival();
+}
+
+void HeldSeat::on_reply(const protocol::Reply& reply) {
+  if (const auto* refused = std::get_if<protocol::Refused>(&reply)) return on_refused(*refused);
+  const std::scoped_lock lock(mutex_);
+  try {
+    std::visit(Overloaded{[&](const protocol::SessionOpened& opened) {
+                            core_.on_opened(opened.saved);
+                            send_readings();
+                            tell_clock();
+                          },
+                          [&](const protocol::SeatTaken& told) { on_seat(told); },
+                          [&](const protocol::Subscribed& subscribed) { core_.start_at(subscribed.cursor); },
+                          [&](const protocol::SessionClosed&) {
+                            is_closed_ = true;
+                            throw ClientError(
+                                "the shard no longer has the seat's session: it was closed, or a disk was "
+                                "rolled back");
+                          },
+                          [](const auto&) {}},
+               reply);
+  } catch (const ClientError&) {
+    fail(std::current_exception());
+  }
+  changed_.notify_all();
+}
+
+void HeldSeat::on_seat(const protocol::SeatTaken& told) {
+  if (taken_) throw DecodeError("a seat came that was not asked for");
+  if (told.is_full) throw PoolFull(told.refusal);
+  if (!told.seat) throw ClientError(told.refusal);
+  taken_ = told;
+  temporary_refusal_.clear();
+  tenure_ = told.seat->since.time;
+  first_tag_ = told.seat->first_tag;
+  promise_silence();
+}
+
+// Hanging up also discards the refusals of the frames that were under way behind this one.
+void HeldSeat::on_refused(const protocol::Refused& refused) {
+  std::unique_lock lock(mutex_);
+  if (refused.reason == outdated_client) return begin_to_cross();
+  link_->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
+  if (!refused.temporary) {
+    is_closed_ |= is_closing_ && failure_;
+    return fail(error_of(refused.reason));
+  }
+  temporary_refusal_ = refused.reason;
+  lock.unlock();
+  hub_->report(refused.reason);
+}
+
+void HeldSeat::review() {
+  const std::scoped_lock lock(mutex_);
+  review_->set(between_reviews);
+  if (failure_ || is_closing_) return;
+  core_.drop_stale(steady_time());
+  if (is_promising_ && taken_) promise_silence();
+  if (link_->leader() == nullptr) return;
+  if (core_.has_unsent()) send_readings();
+  if (is_paused_ && core_.unread_bytes() <= most_unread_bytes / 2) link_->leader()->pause(is_paused_ = false);
+  tell_clock();
+}
+
+/// Nobody waits for the seat while its ports are looked up, or until the program next polls.
+void HeldSeat::promise_silence() {
+  review_->set(between_promises);
+  const Tag until{hub_->clock().now() + silence_promised};
+  if (until <= first_tag_) return;
+  first_tag_ = until;
+  for (const std::uint32_t federate : taken_.value().tagged_ports) add_promise({federate}, until);
+  send_readings();
+}
+
+/// For `tagwarden fleet`. It speaks only when there is news.
+void HeldSeat::tell_clock() {
+  const ClockCheck check = hub_->clock().check();
+  if (told_clock_ && abs(check.ahead - *told_clock_) <= later_by(check.doubt, 1ms)) return;
+  told_clock_ = check.ahead;
+  link_->send(protocol::TellClock{check.ahead});
+}
+
+void HeldSeat::fail(const std::exception_ptr& failure) {
+  if (!failure_) failure_ = failure;
+  has_news_ = true;
+  changed_.notify_all();
+}
+
+void HeldSeat::begin_to_cross() {
+  // A new seat's promises are for ports whose names it may not know.
+  if (is_promising_ || is_closing_ || failure_) {
+    is_closed_ = true;
+    return fail(std::make_exception_ptr(Unavailable("the federation has just changed")));
+  }
+  if (std::exchange(is_crossing_, true)) return;
+  crossing_ = keep_trying(
+      [this] {
+        hub_->with_current([this](Hub& successor) { cross(successor); });
+        return true;
+      },
+      [this](const std::string& cause) {
+        const std::scoped_lock lock(mutex_);
+        fail(error_of(cause));
+      });
+}
+
+void HeldSeat::cross(Hub& successor) {
+  const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
+  const Layout found = look_up(successor);
+  const std::vector<Index> starts = successor.end_of(successor.topology().generation - 1, {}).next_starts;
+  hub_->run([&] {
+    const std::scoped_lock lock(mutex_);
+    if (is_closing_) return;
+    const auto told =
+        std::ranges::find(change.sessions, layout_.commands.shard, &protocol::GenerationEnd::Session::shard);
+    if (!core_.is_saved()) core_.on_opened(told == change.sessions.end() ? 0 : told->saved);
+    std::map<std::uint32_t, std::uint32_t> renumbered;
+    for (std::size_t port = 0; port < found.ports.size(); ++port)
+      renumbered[layout_.ports[port].federate] = found.ports[port].federate;
+    core_.move_to(renumbered, {starts.at(found.commands.shard)});
+    layout_.ports = found.ports;
+    layout_.commands = found.commands;
+    releases_.reset();
+    hub_.move_to(successor);
+    is_crossing_ = false;
+    connect(found.commands.shard);
+    changed_.notify_all();
+  });
 }
 
 }  // namespace tw::client

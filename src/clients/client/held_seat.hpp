@@ -1,9 +1,16 @@
 #pragma once
 
-#include "client/session_publisher.hpp"
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/hub.hpp"
+#include "client/seat_core.hpp"
 #include "tagwarden/client_roamer.hpp"
 
 namespace tw::client {
+
+class SharedReleases;
 
 /// A bank of the seats, and what the program takes its messages to be.
 struct TypedBank {
@@ -12,35 +19,121 @@ struct TypedBank {
   Facts facts;
 };
 
-/// One of a roamer's seats. It has a publisher of its own, so that a refusal fails no other.
+/// What a roamer's seats have in common. It outlives them.
+struct SeatTerms {
+  RoamerOptions options;
+  TypedBank commands;
+  std::vector<TypedBank> ports;
+};
+
+/// One of a roamer's seats. A single call to its shard's leader carries its session and its subscription, and
+/// a SeatCore does its ticks. This steps in for all else: a takeover, a refusal, a change and the sign-off.
+///
+/// The hub's thread alone touches the link, and `mutex_` guards the rest.
 class HeldSeat {
  public:
-  /// Waits for the seat, its ports and its commands. Throws ClientError.
-  HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options, const std::string& pool,
-           std::span<const TypedBank> ports, const TypedBank& commands);
+  /// Waits for the seat and its ports. Throws ClientError.
+  static std::unique_ptr<HeldSeat> take(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool);
+  ~HeldSeat();
+  HeldSeat(const HeldSeat&) = delete;
+  HeldSeat& operator=(const HeldSeat&) = delete;
 
-  [[nodiscard]] Time since() const { return since_; }
+  // These do not wait, and throw ClientError once the seat is lost.
+
   /// Until this call the seat promises silence by itself. By port, the program has `promised` that much.
   void begin(std::span<const Tag> promised);
   void advance(std::size_t port, Tag next);
   /// Returns false if there was no room. A reading from before the seat's first tag is passed over.
-  bool try_send(std::size_t port, ByteView payload, Tag tag, Tag next);
-  void together(const std::function<void()>& sends) { publisher_->together(sends); }
-  [[nodiscard]] std::uint64_t dropped() const { return publisher_->dropped(); }
-  std::optional<Received> next_command();
-  /// It does not wait.
+  bool try_add(std::size_t port, ByteView payload, Tag tag, Tag next);
+  /// Sends what the calls above have added.
+  void flush();
+  /// It lasts until the next call. Null if there is none.
+  const Received* next_command() {
+    return has_news_.load(std::memory_order_relaxed) ? take_command() : nullptr;
+  }
   void begin_sign_off(Sign why);
-  /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for
-  /// `deadline` at most.
-  void sign_off(Sign why, Duration deadline);
+
+  /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for its
+  /// deadline at most.
+  void sign_off(Sign why);
+
+  [[nodiscard]] Time since() const { return tenure_; }
+  [[nodiscard]] std::uint64_t dropped() const;
 
  private:
-  std::unique_ptr<SessionPublisher> publisher_;
-  std::optional<std::uint64_t> sign_off_;  // Its number, once it is sent.
-  std::vector<RawPort> ports_;
-  Time since_{};
+  struct Port {
+    std::uint32_t federate = 0;
+    Duration stale_after = forever;
+  };
+
+  /// Where the seat is, in one generation of the plan.
+  struct Layout {
+    boost::container::small_vector<Port, 4> ports;
+    protocol::PortEntry commands;
+    Source source;
+  };
+
+  HeldSeat(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool);
+
+  [[nodiscard]] std::unique_lock<std::mutex> enter() const;
+  [[nodiscard]] Layout look_up(Hub& hub) const;
+  /// Throws if the seat is lost first, or the timeout passes.
+  void wait(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
+  const Received* take_command();
+  void add_promise(const Port& port, Tag next);
+
+  // These run on the hub's thread.
+  void connect(ShardId shard);
+  void greet();
+  void subscribe();
+  void send_readings();
+  void on_tick(ByteView frame);
+  void on_reply(const protocol::Reply& reply);
+  void on_seat(const protocol::SeatTaken& told);
+  void on_refused(const protocol::Refused& refused);
+  void review();
+  void promise_silence();
+  void tell_clock();
+  void fail(const std::exception_ptr& failure);
+
+  // These carry it on after `apply --stop`.
+  void begin_to_cross();
+  void cross(Hub& successor);
+
+  // What each tick needs comes first.
+  mutable std::mutex mutex_;
+  std::atomic<bool> has_news_ = false;  // A command or a failure.
+  bool is_flush_posted_ = false;
+  bool is_awaited_ = false;  // Another thread waits for `changed_`.
+  bool is_paused_ = false;
+  bool is_closing_ = false;
+  std::exception_ptr failure_;
+  IoThread& thread_;
+  const SeatTerms& terms_;
+  std::unique_ptr<LeaderLink> link_;
+  Time tenure_{};
   Tag first_tag_;
-  std::unique_ptr<Subscription> commands_;
+  SeatCore core_;
+  Received command_;
+  std::shared_ptr<SharedReleases> releases_;
+  std::chrono::nanoseconds origin_;
+  Layout layout_;
+
+  FollowedHub hub_;
+  const std::string pool_;
+  const std::string session_;
+  const std::uint64_t holder_ = random_number();
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::condition_variable changed_;
+  std::optional<protocol::SeatTaken> taken_;
+  bool is_promising_ = true;
+  bool is_signing_off_ = false;
+  bool is_closed_ = false;
+  std::optional<Duration> told_clock_;  // On this connection.
+  std::string temporary_refusal_;
+  std::optional<Alarm> review_;
+  bool is_crossing_ = false;
+  std::jthread crossing_;
 };
 
 }  // namespace tw::client

@@ -326,13 +326,14 @@ KnownNodes Hub::fetch_nodes() {
   return ask<protocol::NodeGossip>(protocol::NodeGossip{topology().plan}).known.value_or(KnownNodes{});
 }
 
-std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
+std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers, Carrier carrier) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
   directory_->await_exit(!exit_listeners_.empty());
   if (!tunnels_) tunnels_.emplace(*thread_, *directory_, options_.rehearse);
   return std::make_unique<LeaderLink>(
-      io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},
+      io_, topology(), shard,
+      LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_, .carrier = carrier},
       std::move(handlers));
 }
 

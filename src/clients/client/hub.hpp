@@ -7,7 +7,6 @@
 #include <map>
 #include <stop_token>
 
-#include "base/working_set.hpp"
 #include "client/clock_poll.hpp"
 #include "client/directory_link.hpp"
 #include "client/leader_link.hpp"
@@ -31,10 +30,7 @@ class Hub {
   Hub& operator=(const Hub&) = delete;
 
   [[nodiscard]] const ClientOptions& options() const { return options_; }
-  IoThread& thread() {
-    note_use(&thread_);
-    return *thread_;
-  }
+  IoThread& thread() { return *thread_; }
   boost::asio::io_context& io() { return io_; }
   /// Its nodes, and those of each shard, are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_->topology(); }
@@ -42,14 +38,10 @@ class Hub {
   [[nodiscard]] const detail::HomeProcess& home() const { return home_; }
   /// Throws ClientError in a child of `fork`. Call it before taking any lock, which may be held there for
   /// good.
-  void require_home() const {
-    note_use(&home_);
-    home_.require("client");
-  }
+  void require_home() const { home_.require("client"); }
 
   FederationClock& clock() {
     require_home();
-    note_use(&clock_, &next_);
     return clock_;
   }
 
@@ -118,7 +110,8 @@ class Hub {
 
   DirectoryLink& directory() { return *directory_; }
   /// A link that pings, and reports its troubles to the user.
-  std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers);
+  std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers,
+                                      Carrier carrier = Carrier::courier);
   void report(const std::string& trouble);
   /// `listener` hears of each stop that makes the nodes exit, until it is replaced by an empty one.
   void listen_for_exit(const void* owner, std::function<void(protocol::StopOutcome)> listener);

@@ -37,14 +37,6 @@ bool IoThread::watch(int socket, Member& member) const {
 // Closing is not enough, since a child of `fork` may hold the socket open.
 void IoThread::forget(int socket) const { ::epoll_ctl(sockets_, EPOLL_CTL_DEL, socket, nullptr); }
 
-void IoThread::run_step(const std::function<void()>& step) {
-  is_in_step_ = true;
-  step();
-  is_in_step_ = false;
-  for (const auto& work : after_step_) work();
-  after_step_.clear();
-}
-
 void IoThread::take_turns() {
   id_ = std::this_thread::get_id();
   ::pthread_setname_np(::pthread_self(), "tw-client");

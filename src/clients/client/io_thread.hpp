@@ -82,18 +82,6 @@ class IoThread {
     return result.get();
   }
 
-  /// Has the thread run `work` soon. What a task's step posts runs straight after it, with its memory at
-  /// hand.
-  template <class Work>
-  void post(Work work) {
-    if (is_this_one() && is_in_step_) {
-      after_step_.emplace_back(std::move(work));
-    } else {
-      boost::asio::post(io, std::move(work));
-    }
-  }
-  void run_step(const std::function<void()>& step);
-
   /// It has yet to handle some of what has come, so silence proves nothing.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
 
@@ -102,6 +90,7 @@ class IoThread {
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
   net::DatagramWriter writer;
   Bytes arrived;  // Room for the frames of one packet.
+  Bytes scratch;  // And for one that is about to be sent.
   std::size_t clients = 0;
   os::GovernedPriority priority;
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
@@ -125,8 +114,6 @@ class IoThread {
   boost::asio::posix::stream_descriptor awaited_sockets_{io};  // The same, until the thread is busy.
   bool awaits_sockets_ = false;
   bool is_behind_ = false;
-  bool is_in_step_ = false;
-  std::vector<std::function<void()>> after_step_;
   std::atomic<std::thread::id> id_;
   boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>> stirred_;
   std::thread thread_;

@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "base/working_set.hpp"
 #include "client/handshake_pace.hpp"
 #include "client/tunnels.hpp"
-#include "protocol/client_frames.hpp"
+#include "protocol/seat_frames.hpp"
 
 namespace tw::client {
 namespace {
@@ -25,6 +24,12 @@ constexpr Duration slowest_call = 8s;
 constexpr Duration between_clock_samples = 250ms;
 constexpr Duration first_review = 10ms;
 constexpr Duration after_loss = 2ms;
+
+bool is_read_in_place(ByteView frame) {
+  return protocol::is_of_kind(frame, protocol::commands_kind) ||
+         protocol::is_of_kind(frame, protocol::receipt_kind) ||
+         protocol::is_of_kind(frame, protocol::messages_kind);
+}
 
 }  // namespace
 
@@ -71,7 +76,6 @@ void LeaderLink::send(const protocol::Request& request) {
 }
 
 void LeaderLink::flush() {
-  note_use(this, &copies_[*leader_]);
   if (leader()->outgoing().empty()) return;
   leader()->flush();
   end_idleness();
@@ -238,7 +242,6 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
   const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
     Copy& target = copies_[at];
-    note_use(this, &target);
     const bool takes_over = target.has_spare(number);
     std::unique_ptr<Call> spare = std::move(target.spare);
     // A slow line stalls now and then, and changing over would begin a large message again.
@@ -258,7 +261,7 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   if (as_spare) target.spare_number = dialled_;
   (as_spare ? target.spare : target.connection) =
       options_.tunnels != nullptr
-          ? options_.tunnels->call(target.node, shard_, {on_frame, on_closed})
+          ? options_.tunnels->call(target.node, shard_, {on_frame, on_closed}, options_.carrier)
           : std::make_unique<Connection>(io_, topology_.address_of(target.node),
                                          protocol::ShardPurpose{shard_}, topology_.credentials, &topology_,
                                          Call::Handlers{on_frame, on_closed});
@@ -297,8 +300,7 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
   if (options_.limits != nullptr && !search_permit_ && is_late(copy))
     options_.limits->slow_until = instant_in(slow_answer);
   if (copy == leader_) await_silence(steady_now(), {});
-  if (handlers_.messages && copy == leader_ && !frame.empty() && frame.front() == protocol::messages_kind)
-    return handlers_.messages(frame);
+  if (handlers_.messages && copy == leader_ && is_read_in_place(frame)) return handlers_.messages(frame);
   auto reply = from_bytes<protocol::Reply>(frame);
   const auto* status = std::get_if<protocol::ShardStatus>(&reply);
   if (std::holds_alternative<protocol::NotLeader>(reply)) {
@@ -379,6 +381,7 @@ void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, D
   drop(copy, "");
   dial(copy);
   Copy& next = copies_[copy];
+  next.connection->double_next_datagrams();
   next.asked_at = status.serving ? asked_at : boot_time();
   if (status.serving) return on_status(copy, status);
   // The answer comes before any message, whose age may depend on it.

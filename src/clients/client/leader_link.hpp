@@ -59,6 +59,7 @@ class LeaderLink {
     bool pings = true;
     Tunnels* tunnels =
         nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
+    Carrier carrier = Carrier::courier;
     /// How long a call may go unanswered before another copy is called too. An owner of many links makes
     /// their answers late, and more calls would make them later.
     Duration between_calls{};
@@ -71,7 +72,7 @@ class LeaderLink {
     /// A new connection: nothing sent before will be answered.
     std::function<void(const protocol::ShardStatus&)> connected;
     std::function<void(protocol::Reply&)> reply;
-    /// If it is given, it gets the replies that hold Messages, undecoded.
+    /// If it is given, it gets the replies that hold Messages, and a seat's packed frames, undecoded.
     std::function<void(ByteView)> messages;
     std::function<void()> lost;
     /// Called now and then while no leader has been heard for some time.

@@ -1,6 +1,6 @@
 #include "client/node_tunnel.hpp"
 
-#include "protocol/client_frames.hpp"
+#include "protocol/seat_frames.hpp"
 
 namespace tw::client {
 namespace {
@@ -26,25 +26,38 @@ Duration steady_time() { return steady_now().time_since_epoch(); }
 
 class NodeTunnel::TunnelledCall final : public Call {
  public:
-  TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers)
+  TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers, Carrier carrier)
       : tunnel_(std::move(tunnel)),
-        number_(++tunnel_->last_call_),
-        state_(std::make_shared<CallState>(std::move(handlers))) {
+        state_(std::make_shared<CallState>(std::move(handlers))),
+        number_(++tunnel_->last_call_) {
     tunnel_->calls_[number_] = state_;
-    tunnel_->send({number_, CallWord::open}, to_bytes(shard));
+    if (carrier == Carrier::line) state_->line.emplace(trust::Session::Side::caller, max_reply_bytes);
+    tunnel_->send({number_, state_->line ? CallWord::open_line : CallWord::open}, to_bytes(shard));
   }
 
   ~TunnelledCall() override {
+    state_->is_open = false;
     if (tunnel_->calls_.erase(number_) > 0) tunnel_->send({number_, CallWord::close});
   }
 
   Bytes& outgoing() override { return outgoing_; }
 
   void flush() override {
-    note_items(outgoing_);
     for (ByteView rest = outgoing_; !rest.empty();)
-      tunnel_->send({number_}, protocol::take_sized(rest), relaxed_);
+      send_by(protocol::take_sized(rest), net::as_soon_as_may_be);
     outgoing_.clear();
+  }
+
+  void send_by(ByteView frame, Duration arrive_by) override {
+    if (!state_->line) return tunnel_->send({number_}, frame);
+    state_->line->send(frame, arrive_by);
+    if (tunnel_->tunnel_) tunnel_->ticks_at_ = Duration{};
+    tunnel_->thread_.stir(*tunnel_);
+  }
+
+  void double_next_datagrams() override {
+    if (tunnel_->tunnel_) tunnel_->tunnel_->double_next_datagrams();
+    if (state_->line) state_->line->double_next_ticks();
   }
 
   void pause(bool paused) override {
@@ -53,14 +66,7 @@ class NodeTunnel::TunnelledCall final : public Call {
     tunnel_->send({number_, paused ? CallWord::pause : CallWord::resume});
   }
 
-  void relax(bool relaxed) override {
-    note_use(this);
-    if (std::exchange(relaxed_, relaxed) != relaxed)
-      tunnel_->send({number_, relaxed ? CallWord::relax : CallWord::hurry});
-  }
-
   void set_deadline(Duration deadline) override {
-    relaxed_ = true;
     tunnel_->send({number_, CallWord::deadline}, to_bytes(deadline));
   }
 
@@ -68,23 +74,26 @@ class NodeTunnel::TunnelledCall final : public Call {
     return paused_ ? Duration{} : steady_now() - std::max(state_->heard_at, tunnel_->progress_at_);
   }
   [[nodiscard]] Duration dead_air() const override { return std::min(silence(), tunnel_->dead_air()); }
+  [[nodiscard]] Duration unanswered_since() const override {
+    return state_->line ? state_->line->unanswered_since() : forever;
+  }
   [[nodiscard]] bool reached() const override {
     return tunnel_->connection_ && tunnel_->connection_->reached();
   }
 
  private:
   std::shared_ptr<NodeTunnel> tunnel_;
-  std::uint32_t number_;
   std::shared_ptr<CallState> state_;
-  Bytes outgoing_;
+  std::uint32_t number_;
   bool paused_ = false;
-  bool relaxed_ = false;
+  Bytes outgoing_;
 };
 
 NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio)
     : thread_(thread),
-      leaving_(radio, thread.random),
-      arriving_(radio, thread.random),
+      radio_(radio),
+      leaving_(radio_, thread.random),
+      arriving_(radio_, thread.random),
       topology_(topology),
       address_(std::move(address)),
       longest_silence_(jittered(silence_of_busy_node)) {}
@@ -95,8 +104,16 @@ NodeTunnel::~NodeTunnel() {
   tunnel_.reset();
 }
 
-std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers) {
-  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers));
+std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers, Carrier carrier) {
+  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers), carrier);
+}
+
+Duration NodeTunnel::unanswered_since() const {
+  Duration since = tunnel_->courier().unanswered_since();
+  for (const auto& [number, call] : calls_) {
+    if (call->line) since = std::min(since, call->line->unanswered_since());
+  }
+  return since;
 }
 
 Duration NodeTunnel::dead_air() const {
@@ -110,22 +127,18 @@ bool NodeTunnel::is_shaking_hands() const {
 }
 
 bool NodeTunnel::is_stuck() const {
-  if (tunnel_ && tunnel_->courier().unanswered_since() > steady_time() - redial) return false;
+  if (tunnel_ && unanswered_since() > steady_time() - redial) return false;
   if (!connection_ || thread_.is_behind()) return false;
   if (!connection_->reached()) return dead_air() >= redial;
   return dead_air() >= (tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_);
 }
 
-void NodeTunnel::send(net::CallHead head, ByteView body, bool is_relaxed) {
+void NodeTunnel::send(net::CallHead head, ByteView body) {
   if (!tunnel_) {
     early_.emplace_back(head, copy_of(body));
     return;
   }
-  WorkingSet::note(this, head_bytes);
-  note_use(&tunnel_, node_ ? &node_->lapsed : nullptr);
-  tunnel_->send(head, body,
-                is_relaxed ? tunnel_->courier().arrival_allowing(net::wait_of_relaxed_ack, steady_time())
-                           : net::as_soon_as_may_be);
+  tunnel_->send(head, body);
   pump_soon();
 }
 
@@ -155,6 +168,7 @@ void NodeTunnel::set_up(const net::TunnelOffer& offer) {
   }
   tunnel_->try_datagrams(net::largest_datagram_beside(connection_->socket()), steady_time());
   heard_at_ = progress_at_ = steady_now();
+  ticks_at_ = Duration{};
   for (const auto& [head, body] : std::exchange(early_, {})) tunnel_->send(head, body);
   pump_soon();
 }
@@ -190,9 +204,14 @@ void NodeTunnel::on_packet(std::span<std::uint8_t> packet, Route route) {
 void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
   if (ended_) return;
   if (has_lapsed()) return end(lapsed_node);
-  const WorkingSet::Visit visit{for_arrival_};
-  note_use(&calls_, &tunnel_, node_ ? &node_->lapsed : nullptr);
   const Instant now = steady_now();
+  if (route == Route::datagram && net::Tunnel::is_tick(packet)) [[likely]] {
+    const std::optional<net::Tunnel::Tick> tick = (hold_off_forks(), tunnel_->open_tick(packet));
+    if (!tick) return;
+    heard_at_ = now;
+    has_had_datagram_ = true;
+    return on_tick(tick->call, tick->body, now.time_since_epoch());
+  }
   // Handlers run the user's code, which may fork, so they wait until the cipher is done with.
   Bytes& arrived = thread_.arrived;
   arrived.clear();
@@ -222,19 +241,51 @@ void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
   }
 }
 
+void NodeTunnel::on_tick(std::uint32_t number, ByteView tick, Duration now) {
+  const auto found = calls_.find(number);
+  if (found == calls_.end() || !found->second->line) return;
+  const std::shared_ptr<CallState> call = found->second;
+  net::Line& line = *call->line;
+  const auto pass_on_receipt = [&] {
+    if (std::exchange(call->receipt, line.receipt()) != line.receipt())
+      pass_on(number, *call, protocol::receipt_frame(line.receipt()));
+  };
+  try {
+    line.receive(tick, now, [&](ByteView frame) {
+      pass_on_receipt();
+      pass_on(number, *call, frame);
+    });
+  } catch (const DecodeError& error) {
+    return end(std::string(foreign_protocol) + error.what());
+  }
+  pass_on_receipt();
+  ticks_at_ = Duration{};
+  if (line.is_in_mid_frame()) progress_at_ = heard_at_;
+}
+
+void NodeTunnel::pass_on(std::uint32_t number, CallState& call, ByteView frame) {
+  if (!call.is_open) return;
+  call.heard_at = heard_at_;
+  try {
+    call.handlers.frame(frame);
+  } catch (const DecodeError& error) {
+    send({number, CallWord::close});
+    close_call(number, std::string(foreign_protocol) + error.what());
+  }
+}
+
 void NodeTunnel::on_word(net::CallHead head, ByteView body) {
+  if (head.word == CallWord::tick) return on_tick(head.call, body, heard_at_.time_since_epoch());
   const auto found = calls_.find(head.call);
   if (found == calls_.end()) return;
-  const std::shared_ptr<CallState> call = found->second;
-  note_use(call.get());
-  call->heard_at = heard_at_;
+  if (head.word != CallWord::close) return pass_on(head.call, *std::shared_ptr{found->second}, body);
+  std::string cause;
   try {
-    if (head.word == CallWord::close) return close_call(head.call, from_bytes<std::string>(body));
-    call->handlers.frame(body);
+    cause = from_bytes<std::string>(body);
   } catch (const DecodeError& error) {
-    send({head.call, CallWord::close});
-    close_call(head.call, std::string(foreign_protocol) + error.what());
+    cause = std::string(foreign_protocol) + error.what();
   }
+  close_call(head.call, cause);
 }
 
 void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
@@ -242,6 +293,7 @@ void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
   if (found == calls_.end()) return;
   const std::shared_ptr<CallState> call = found->second;
   calls_.erase(found);
+  call->is_open = false;
   call->handlers.closed(cause);
 }
 
@@ -251,9 +303,12 @@ void NodeTunnel::pump_soon() {
 }
 
 void NodeTunnel::fetch_ahead(Duration now) const {
-  if (arriving_.due() <= now || (has_datagrams() && !arriving_.delays())) for_arrival_.fetch();
-  arriving_.fetch_if_due(now);
-  leaving_.fetch_if_due(now);
+  const bool only_passes =
+      arriving_.due() > now && (leaving_.due() <= now || has_datagrams()) && arriving_.delays();
+  if (leaving_.due() <= now) leaving_.fetch_ahead();
+  if (arriving_.due() <= now || has_datagrams()) arriving_.fetch_ahead();
+  if (only_passes) return;
+  for (const auto& [number, call] : calls_) prefetch_all(call.get());
   if (node_) prefetch(&node_->lapsed);
 }
 
@@ -261,26 +316,25 @@ void NodeTunnel::take_turn(bool has_datagrams) {
   const std::shared_ptr<NodeTunnel> self = shared_from_this();
   for (int reads = 0; has_datagrams && reads < most_reads && read_datagrams();) ++reads;
   const Duration now = steady_time();
-  while (arriving_.due() <= now) {
-    DelayLine::Packet packet = arriving_.pop();
-    receive(packet.bytes, packet.route);
-  }
+  arriving_.release(now, std::bind_front(&NodeTunnel::receive, this));
   unlink();
   if (ended_) return;
-  if (has_lapsed()) return end(lapsed_node);
+  const bool writes = std::exchange(has_news_, false) || now >= writes_at_;
+  const bool ticks = now >= ticks_at_;
+  if ((writes || ticks) && has_lapsed()) return end(lapsed_node);
   Bytes& out = thread_.writer.bytes();
-  while (leaving_.due() <= now) {
-    const DelayLine::Packet packet = leaving_.pop();
-    append(out, packet.bytes);
-    transmit(out.size() - packet.bytes.size(), packet.route);
-  }
-  if (std::exchange(has_news_, false) || now >= writes_at_) write_packets(steady_time());
+  leaving_.release(now, [&](ByteView packet, Route route) {
+    append(out, packet);
+    transmit(out.size() - packet.size(), route);
+  });
+  if (writes) write_packets(steady_time());
+  if (ticks) write_ticks(steady_time());
   if (std::exchange(has_stream_packets_, false)) connection_->flush();
   // A socket keeps the address that this host had when it was opened.
   const int error = thread_.writer.send(socket_);
   if ((error == ENETUNREACH || error == EINVAL || error == EBADF) && steady_now() >= reopen_after_)
     open_socket();
-  alarm_.set_for(Instant{std::min({writes_at_, leaving_.due(), arriving_.due()})});
+  alarm_.set_for(Instant{std::min({writes_at_, ticks_at_, leaving_.due(), arriving_.due()})});
 }
 
 void NodeTunnel::write_packets(Duration now) {
@@ -290,16 +344,34 @@ void NodeTunnel::write_packets(Duration now) {
     const std::size_t start = out.size();
     const std::optional<Route> route = tunnel_->write(out, now);
     if (!route) break;
-    if (leaving_.takes(ByteView{out}.subspan(start), *route, now)) {
-      out.resize(start);
-    } else {
-      transmit(start, *route);
-    }
+    launch(start, *route, now);
   }
   writes_at_ = tunnel_->courier().due();
 }
 
-/// The packet is at the end of the writer's bytes.
+void NodeTunnel::write_ticks(Duration now) {
+  Bytes& out = thread_.writer.bytes();
+  ticks_at_ = forever;
+  for (const auto& [number, call] : calls_) {
+    if (!call->line) continue;
+    while (call->line->due() <= now) {
+      const std::size_t start = out.size();
+      if (!(hold_off_forks(), tunnel_->write_tick(out, number, *call->line, now))) break;
+      launch(start, Route::datagram, now);
+    }
+    ticks_at_ = std::min(ticks_at_, call->line->due());
+  }
+  if (tunnel_->take_news()) write_packets(now);
+}
+
+// For these two, the packet is at the end of the writer's bytes.
+
+void NodeTunnel::launch(std::size_t start, Route route, Duration now) {
+  Bytes& out = thread_.writer.bytes();
+  if (!leaving_.takes(ByteView{out}.subspan(start), route, now)) return transmit(start, route);
+  out.resize(start);
+}
+
 void NodeTunnel::transmit(std::size_t start, Route route) {
   Bytes& out = thread_.writer.bytes();
   if (route == Route::datagram) {
@@ -316,10 +388,7 @@ void NodeTunnel::transmit(std::size_t start, Route route) {
 /// The node's last words may still lie in the socket.
 void NodeTunnel::on_connection_closed(const std::string& cause) {
   for (int reads = 0; tunnel_ && reads < most_reads && read_datagrams();) ++reads;
-  while (arriving_.due() != forever) {
-    DelayLine::Packet packet = arriving_.pop();
-    receive(packet.bytes, packet.route);
-  }
+  arriving_.release(forever, std::bind_front(&NodeTunnel::receive, this));
   end(cause);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/working_set.hpp"
 #include "client/connection.hpp"
 #include "client/delay_line.hpp"
 #include "client/io_thread.hpp"
@@ -19,10 +18,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   /// Calls wait until it has been dialled, once.
   void dial();
   /// Only if it has not ended. The call keeps it alive.
-  std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers);
-  void double_next_datagrams() {
-    if (tunnel_) tunnel_->double_next_datagrams();
-  }
+  std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers, Carrier carrier);
 
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool has_ended() const { return ended_; }
@@ -39,9 +35,13 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   struct CallState {
     Call::Handlers handlers;
     Instant heard_at = steady_now();
+    bool is_open = true;
+    std::uint64_t receipt = 0;  // The last of its line that the handler has had.
+    std::optional<net::Line> line;
   };
 
-  void send(net::CallHead head, ByteView body = {}, bool is_relaxed = false);
+  void send(net::CallHead head, ByteView body = {});
+  [[nodiscard]] Duration unanswered_since() const;
   [[nodiscard]] Duration dead_air() const;
 
   void on_connection_frame(ByteView frame);
@@ -51,6 +51,8 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   bool read_datagrams();
   void on_packet(std::span<std::uint8_t> packet, net::Route route);
   void receive(std::span<std::uint8_t> packet, net::Route route);
+  void on_tick(std::uint32_t number, ByteView tick, Duration now);
+  void pass_on(std::uint32_t number, CallState& call, ByteView frame);
   void on_word(net::CallHead head, ByteView body);
   void close_call(std::uint32_t number, const std::string& cause);
 
@@ -58,7 +60,9 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void fetch_ahead(Duration now) const override;
   void take_turn(bool has_datagrams) override;
   void write_packets(Duration now);
+  void write_ticks(Duration now);
   [[nodiscard]] bool has_lapsed() const { return node_ && node_->lapsed.load(std::memory_order_relaxed); }
+  void launch(std::size_t start, net::Route route, Duration now);
   void transmit(std::size_t start, net::Route route);
   void on_connection_closed(const std::string& cause);
   void end(const std::string& cause);
@@ -71,13 +75,14 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   bool has_had_datagram_ = false;
   bool ended_ = false;
   Duration writes_at_ = forever;
+  Duration ticks_at_ = forever;
   Instant heard_at_ = steady_now();
   Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
   std::shared_ptr<const trust::Peer> node_;
   Alarm alarm_{thread_.io, [this] { thread_.stir(*this); }};
+  BadRadio radio_;
   DelayLine leaving_;
   DelayLine arriving_;
-  WorkingSet for_arrival_;
   boost::container::small_flat_map<std::uint32_t, std::shared_ptr<CallState>, 3> calls_;
   std::optional<net::Tunnel> tunnel_;
 

@@ -4,7 +4,6 @@
 
 #include <boost/mp11/algorithm.hpp>
 
-#include "base/working_set.hpp"
 #include "framing/frame.hpp"
 
 namespace tw::client {
@@ -248,7 +247,6 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
 void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
 
 void Outbox::settle(std::vector<Receipt>& receipts) {
-  note_items(entries_, bytes_, frame_ends_);
   for (std::size_t given = 0; !passed_.empty(); ++given, passed_.pop()) {
     if (given == replayed_receipts_at_once) return;
     receipts.push_back({passed_.top(), true});

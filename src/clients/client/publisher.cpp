@@ -59,7 +59,6 @@ SessionPublisher::~SessionPublisher() {
   crossing = {};
   hub_->run([&] {
     alive_.reset();
-    silence_.renewal.reset();
     lanes_.clear();
   });
 }
@@ -127,11 +126,6 @@ std::uint64_t SessionPublisher::send(const RawPort& port, const Outgoing& messag
 std::uint64_t SessionPublisher::send_sign(const RawPort& port, Sign sign) {
   std::unique_lock lock = enter();
   wait_for_room(lock, *route_of(port).lane);
-  return add(port, {}, forever, std::nullopt, sign);
-}
-
-std::uint64_t SessionPublisher::send_sign_at_once(const RawPort& port, Sign sign) {
-  const std::unique_lock lock = enter();
   return add(port, {}, forever, std::nullopt, sign);
 }
 
@@ -268,7 +262,6 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
                                     std::optional<Sign> sign) {
   if (failure_) std::rethrow_exception(failure_);
   const Route& route = route_of(port);
-  note_items(routes_, gathered_);
   route.lane->outbox.add(++numbered_,
                          {route.federate, message.payload, message.tag, message.progress, std::nullopt,
                           relayed, sign, route.tenure},
@@ -291,19 +284,6 @@ void SessionPublisher::post_pump(SessionLane& lane) {
   if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
 }
 
-bool SessionPublisher::is_relaxed() const {
-  note_use(&hub_->options().patience);
-  return !options_.on_saved && steady_now() > hurried_at_ + 1s &&
-         hub_->options().patience >= 3 * net::longest_wait_of_receipt;
-}
-
-void SessionPublisher::hurry() {
-  const bool was_relaxed = is_relaxed();
-  hurried_at_ = steady_now();
-  if (!was_relaxed) return;
-  for (auto& [shard, lane] : lanes_) post_pump(lane);
-}
-
 void SessionPublisher::send_gathered() {
   for (SessionLane* const lane : gathered_) {
     lane->gathered = false;
@@ -320,8 +300,6 @@ const SessionLane* SessionPublisher::obstacle_to(const SessionLane& lane) {
 
 void SessionPublisher::pump(SessionLane& lane) {
   std::unique_lock lock(mutex_);
-  note_use(this, &lane);
-  note_items(receipts_);
   lane.pump_posted = false;
   receipts_.clear();
   const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
@@ -329,7 +307,6 @@ void SessionPublisher::pump(SessionLane& lane) {
   Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
   dropped_ += lane.outbox.drop_stale(boot_time(), connection != nullptr, !options_.session.empty());
   const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
-  if (connection != nullptr) connection->relax(is_relaxed());
   const bool held = !lane.vouched || (replaying_ && holds_news());
   const Time now = time_for_frames();
   while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing(), now)) {

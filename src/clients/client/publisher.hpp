@@ -5,6 +5,8 @@
 
 namespace tw::client {
 
+std::string unique_session_name();
+
 /// Throws ClientError if there is no such pool.
 ShardId shard_of_pool(const std::vector<protocol::ShardEntry>& shards, const std::string& pool);
 

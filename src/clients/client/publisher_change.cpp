@@ -45,12 +45,9 @@ std::vector<RawPort> SessionPublisher::open_ports(const std::string& pattern, co
 bool SessionPublisher::begin_to_cross() {
   // A relay's owner has chosen its shard.
   const bool is_bound = only_shard_ && !(outlasts_changes_ && lanes_.at(*only_shard_).outbox.ever_opened());
-  // A new seat's promises are for ports whose names it may not know.
-  const bool is_promising =
-      silence_.last_number > 0 && (silence_.is_wanted || first_unsaved() <= silence_.last_number);
   const bool is_over =
       means_to_close_ ? find_lane(std::mem_fn(&SessionLane::failure)) != nullptr : failure_ || closing_;
-  if (is_bound || is_promising || is_over) return false;
+  if (is_bound || is_over) return false;
   if (std::exchange(is_crossing_, true)) return true;
   crossing_ = keep_trying([this] { return hub_->with_current([this](Hub& hub) { return cross(hub); }); },
                           [this](const std::string& cause) {

@@ -12,9 +12,6 @@ using namespace std::chrono_literals;
 
 /// A first tag that is further ahead than this follows from a promise, and is not waited for.
 constexpr Duration longest_sign_on = 1s;
-/// The difference leaves time to repair a lost promise.
-constexpr Duration silence_promised = 100ms;
-constexpr Duration between_promises = 40ms;
 
 }  // namespace
 
@@ -41,40 +38,6 @@ Tag SessionPublisher::sign_on(std::span<const RawPort> ports) {
 }
 
 Seat SessionPublisher::take_seat(const std::string& pool, const std::string& holder) {
-  Seat seat = ask_for_seat(pool, holder);
-  await_clock(seat.first_tag);
-  return seat;
-}
-
-Seat SessionPublisher::take_silent_seat(const std::string& pool, const std::string& holder) {
-  std::unique_lock lock = enter();
-  silence_.is_wanted = true;
-  lock.unlock();
-  return ask_for_seat(pool, holder);
-}
-
-void SessionPublisher::promise_silence(SessionLane& lane) {
-  if (!silence_.is_wanted || failure_ || is_crossing_ || !former_lanes_.empty()) return;
-  silence_.renewal->set(between_promises);
-  const Tag until{hub_->clock().now() + silence_promised};
-  if (until <= silence_.until) return;
-  silence_.until = until;
-  for (const std::uint32_t port : lane.seat.tagged_ports) {
-    lane.outbox.add(silence_.last_number = ++numbered_,
-                    {.federate = port, .progress = until, .tenure = lane.seat.seat.value().since.time},
-                    boot_time() + silence_promised);
-  }
-  post_pump(lane);
-}
-
-Tag SessionPublisher::end_silence() {
-  const std::unique_lock lock = enter();
-  silence_.is_wanted = false;
-  hurried_at_ = Instant{};  // The wait for the seat says nothing about what it sends from now on.
-  return silence_.until;
-}
-
-Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& holder) {
   std::size_t changes = 0;
   SessionLane& lane = *hub_->run([&] {
     const std::scoped_lock held(mutex_);
@@ -84,7 +47,7 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
     list_lanes();
     return found;
   });
-  const std::scoped_lock one_at_a_time(asking_);
+  std::unique_lock one_at_a_time(asking_);
   std::unique_lock lock = enter();
   await_answers(lock);
   // The question would overtake a sign-off that has yet to be sent.
@@ -102,6 +65,9 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
   given = answer.seat->since.time;
   for (const std::string& member : answer.seat->members)
     tenures_[member] = {answer.seat->since.time, given_up};
+  lock.unlock();
+  one_at_a_time.unlock();
+  await_clock(answer.seat->first_tag);
   return *answer.seat;
 }
 
@@ -174,13 +140,6 @@ void SessionPublisher::on_seat(SessionLane& lane, const protocol::SeatTaken& tol
   take_question<protocol::TakeSeat>(lane);
   lane.seat = told;
   lane.question.reset();
-  if (!told.seat || !silence_.is_wanted) return;
-  silence_.until = told.seat->first_tag;
-  silence_.renewal.emplace(hub_->io(), [this, &lane] {
-    const std::scoped_lock lock(mutex_);
-    promise_silence(lane);
-  });
-  promise_silence(lane);
 }
 
 void SessionPublisher::on_progress(SessionLane& lane, const protocol::PortProgress& told) {

@@ -15,10 +15,7 @@ class RawRoamer::Journey {
  public:
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
-      : client_(std::move(client)),
-        options_(std::move(options)),
-        commands_(std::move(commands)),
-        obey_(std::move(obey)) {}
+      : client_(std::move(client)), terms_{std::move(options), std::move(commands)}, obey_(std::move(obey)) {}
 
   ~Journey() {
     closing_.request_stop();
@@ -30,15 +27,15 @@ class RawRoamer::Journey {
 
   std::size_t add_port(client::TypedBank bank) {
     if (!stays_.empty()) throw ClientError("a roamer's ports must be named before it takes a seat");
-    ports_.push_back(std::move(bank));
+    terms_.ports.push_back(std::move(bank));
     promised_.emplace_back();
-    return ports_.size() - 1;
+    return terms_.ports.size() - 1;
   }
 
   void stay_in(std::span<const std::string> pools, Sign why) {
     if (why != Sign::left && why != Sign::parked)
       throw ClientError("a client signs off as parked, or as having left");
-    if (pools.size() > most_pools || ports_.empty())
+    if (pools.size() > most_pools || terms_.ports.empty())
       throw ClientError(fmt::format("a roamer needs a port, and stays in {} pools at most", most_pools));
     why_ = why;
     if (pools.empty()) search_.ask_once();
@@ -74,24 +71,32 @@ class RawRoamer::Journey {
     for (Stay& stay : stays_) {
       if (stay.seat) attempt(stay, [&] { stay.seat->advance(port, next); });
     }
+    flush();
   }
 
   void send(std::size_t port, ByteView payload, Tag tag, Tag next) {
-    note_items(promised_);
     promised_.at(port) = next;
     for (Stay& stay : stays_) {
       bool is_taken = false;
-      if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_send(port, payload, tag, next); });
+      if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_add(port, payload, tag, next); });
       if (!is_taken && stay.counts()) ++dropped_;
     }
+    flush();
   }
 
-  void together(const std::function<void()>& sends) { hold_back(stays_.begin(), sends); }
+  void together(const std::function<void()>& sends) {
+    const auto let_go = [](Journey* self) {
+      --self->gathering_;
+      self->flush();
+    };
+    home.require("client");
+    ++gathering_;
+    const std::unique_ptr<Journey, decltype(let_go)> guard(this, let_go);
+    sends();
+  }
 
   void poll() {
-    note_use(this);
     for (Stay& stay : stays_) {
-      note_use(&stay);
       if (stay.errand.valid() && stay.errand.wait_for(Duration{}) == std::future_status::ready)
         attempt(stay, [&] { end_errand(stay); });
       if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
@@ -158,9 +163,9 @@ class RawRoamer::Journey {
 
   void give_up_forgotten_seats() {
     try {
-      for (const std::string& pool : search_.poll(ports_.front().name)) stay_at(pool).may_hold = true;
+      for (const std::string& pool : search_.poll(terms_.ports.front().name)) stay_at(pool).may_hold = true;
     } catch (const ClientError& error) {
-      if (options_.on_trouble) options_.on_trouble(error.what());
+      if (terms_.options.on_trouble) terms_.options.on_trouble(error.what());
     }
     for (const Stay& stay : stays_) {
       if (stay.may_hold) search_.pass_over(stay.pool);
@@ -178,7 +183,8 @@ class RawRoamer::Journey {
       if (!is_full && !stay.may_hold) search_.ask();
       stay.failed = std::move(stay.seat);
       stay.try_at = boot_time() + between_tries;
-      if (options_.on_trouble) options_.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
+      if (terms_.options.on_trouble)
+        terms_.options.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
     }
   }
 
@@ -196,9 +202,8 @@ class RawRoamer::Journey {
                                                          std::unique_ptr<HeldSeat> failed) {
           client::thread_gives_up = closing_.get_token();
           failed.reset();
-          if (!seat)
-            seat = std::make_unique<HeldSeat>(current_hub(client_.hub_), options_, pool, ports_, commands_);
-          if (leaves) std::exchange(seat, nullptr)->sign_off(why, options_.schedule.deadline);
+          if (!seat) seat = HeldSeat::take(current_hub(client_.hub_), terms_, pool);
+          if (leaves) std::exchange(seat, nullptr)->sign_off(why);
           return seat;
         },
         std::move(stay.seat), std::move(stay.failed));
@@ -215,9 +220,9 @@ class RawRoamer::Journey {
 
   void read_commands(Stay& stay) {
     while (stay.seat && stay.watch != nullptr) {
-      std::optional<Received> command;
+      const Received* command = nullptr;
       attempt(stay, [&] { command = stay.seat->next_command(); });
-      if (!command) return;
+      if (command == nullptr) return;
       Watch& watch = *stay.watch;
       bool was_fresh = false;
       const auto act = [&](bool fresh) {
@@ -229,10 +234,9 @@ class RawRoamer::Journey {
         obey_all();
       };
       const std::size_t device = &watch - watches_.data();
-      note_items(watch.latest);
-      watchdog_.vigil_->show_memory(device, [](const auto*... parts) { note_use(parts...); });
       watchdog_.supervise(command->tag, client_.age(command->tag), act, device);
-      if (options_.on_command && stay.counts()) options_.on_command(stay.pool, *command, was_fresh);
+      if (terms_.options.on_command && stay.counts())
+        terms_.options.on_command(stay.pool, *command, was_fresh);
     }
   }
 
@@ -269,34 +273,33 @@ class RawRoamer::Journey {
     }
     ++stops_;
     vehicle_->stop(0, [this] {
-      if (options_.fail_safe) options_.fail_safe();
+      if (terms_.options.fail_safe) terms_.options.fail_safe();
     });
   }
 
-  void hold_back(std::list<Stay>::iterator stay, const std::function<void()>& sends) {
-    while (stay != stays_.end() && !stay->seat) ++stay;
-    if (stay == stays_.end()) return sends();
-    const auto rest = [&] { hold_back(std::next(stay), sends); };
-    stay->seat->together(std::ref(rest));
+  void flush() {
+    if (gathering_ > 0) return;
+    for (const Stay& stay : stays_) {
+      if (stay.seat) stay.seat->flush();
+    }
   }
 
   Client client_;
-  const RoamerOptions options_;
-  const client::TypedBank commands_;
-  std::vector<client::TypedBank> ports_;
+  client::SeatTerms terms_;
   std::vector<Tag> promised_;  // By port. A new seat need not wait for the next reading to hear it.
   std::function<void(std::span<const ByteView>)> obey_;
   std::stop_source closing_;
   std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
-  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(options_);
-  detail::Lookout watchdog_{schedules_for(options_.schedule), [this](std::size_t device) { lapse(device); },
-                            priority_for_watchdog()};
+  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(terms_.options);
+  detail::Lookout watchdog_{schedules_for(terms_.options.schedule),
+                            [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
   std::list<Stay> stays_;
   Sign why_ = Sign::left;  // As of the last `stay_in`.
   const Time started_ = client_.now();
-  client::SeatSearch search_{client_.hub_, options_.holder, closing_.get_token()};
+  client::SeatSearch search_{client_.hub_, terms_.options.holder, closing_.get_token()};
   std::uint64_t dropped_ = 0;
+  int gathering_ = 0;  // Calls of `together` that are under way.
 };
 
 RawRoamer::RawRoamer(Client client, RoamerOptions options, Schema command, Facts facts,
@@ -319,7 +322,6 @@ void RawRoamer::stay_in(std::span<const std::string> pools, Sign why) { journey_
 bool RawRoamer::counts(std::string_view pool) const { return journey_->counts(pool); }
 bool RawRoamer::is_signed_off() const { return journey_->is_signed_off(); }
 void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
-  note_items(encoded_);
   journey_->send(port, payload, tag, next);
 }
 void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }

@@ -10,13 +10,11 @@
 #include "client/epoch.hpp"
 #include "client/hub.hpp"
 #include "client/outbox.hpp"
-#include "client/relay.hpp"
+#include "client/publisher.hpp"
 
 namespace tw::client {
 
 inline constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
-
-std::string unique_session_name();
 
 /// The session on one shard.
 struct SessionLane {
@@ -76,15 +74,8 @@ class SessionPublisher final : public Relay {
                                  const Facts& facts) override;
   std::uint64_t send(const RawPort& port, const Outgoing& message) override;
   std::uint64_t send_sign(const RawPort& port, Sign sign) override;
-  /// It takes no heed of the window.
-  std::uint64_t send_sign_at_once(const RawPort& port, Sign sign);
   Tag sign_on(std::span<const RawPort> ports) override;
   Seat take_seat(const std::string& pool, const std::string& holder) override;
-  /// The same, but it does not wait for the clock to reach the first tag. From the moment that the seat is
-  /// given, the hub's thread keeps promising silence for its ports, so nobody waits while they are looked up.
-  Seat take_silent_seat(const std::string& pool, const std::string& holder);
-  /// Ends those promises, and returns the first tag that they have left.
-  Tag end_silence();
   void keep_to(ShardId shard) { only_shard_ = shard; }
   void add_port(const RawPort& port, std::uint32_t federate, std::shared_ptr<PortType> type) override;
   std::shared_ptr<Enumerators> enumerators_of(const RawPort& port) override;
@@ -130,14 +121,6 @@ class SessionPublisher final : public Relay {
     bool is_removed = false;  // A change has removed its seat, which was vacant.
   };
 
-  /// What the hub's thread promises for a new seat.
-  struct Silence {
-    bool is_wanted = false;
-    Tag until;
-    std::uint64_t last_number = 0;
-    std::optional<Alarm> renewal;
-  };
-
   // Ports, sending, and waiting for receipts (publisher.cpp).
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
   std::vector<RawPort> take_on(protocol::Ports found, const Facts& declared);
@@ -153,9 +136,6 @@ class SessionPublisher final : public Relay {
                     const std::optional<protocol::Relayed>& relayed = std::nullopt,
                     std::optional<Sign> sign = std::nullopt);
   void post_pump(SessionLane& lane);
-  /// Whether it has lately only sent, with nobody waiting for a receipt.
-  [[nodiscard]] bool is_relaxed() const;
-  void hurry();
   void send_gathered();
   const SessionLane* obstacle_to(const SessionLane& lane);
   /// Sends what can be sent, and tells the user what is saved.
@@ -164,15 +144,13 @@ class SessionPublisher final : public Relay {
   void tell_clock(SessionLane& lane);
 
   // What a publisher asks a shard: progress, seats and queues (publisher_questions.cpp).
-  Seat ask_for_seat(const std::string& pool, const std::string& holder);
-  void promise_silence(SessionLane& lane);
   void await_clock(Tag first) const;
   template <class End>
   std::vector<End> ask_about(std::span<const RawPort> ports, End PortRange::*end);
   void await_answers(std::unique_lock<std::mutex>& lock);
   template <class Question>
   static const Question* take_question(SessionLane& lane);
-  void on_seat(SessionLane& lane, const protocol::SeatTaken& told);
+  static void on_seat(SessionLane& lane, const protocol::SeatTaken& told);
   static void on_progress(SessionLane& lane, const protocol::PortProgress& told);
 
   // Comparing a replay with what the session has saved (publisher_replay.cpp).
@@ -233,8 +211,7 @@ class SessionPublisher final : public Relay {
 
   template <class Work>
   void post(const Work& work) {
-    note_use(alive_.get());
-    hub_->thread().post([work, alive = std::weak_ptr(alive_)] {
+    boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) work();
     });
   }
@@ -267,7 +244,6 @@ class SessionPublisher final : public Relay {
   void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
     while (SessionLane* const lane = blocker()) {
       send_gathered();
-      hurry();
       if (lane->dead()) std::rethrow_exception(lane->failure);
       const std::uint64_t before = lane->progress;
       if (hub_->within_timeout(changed_, lock, [&] { return lane->progress != before || blocker() != lane; }))
@@ -310,7 +286,6 @@ class SessionPublisher final : public Relay {
   /// If it replays, by pool and holder: when the last tenure that it has signed off began.
   std::map<std::pair<std::string, std::string>, Time> given_up_;
   std::map<std::pair<std::string, std::string>, Time> given_;  // And the last that it has been given.
-  Silence silence_;
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;
@@ -318,7 +293,6 @@ class SessionPublisher final : public Relay {
   bool has_perishables_ = false;  // It has had a message that goes stale, and whose tag would not show that.
   int gathering_ = 0;             // Calls of `together` that are under way.
   std::vector<SessionLane*> gathered_;
-  Instant hurried_at_ = steady_now();
   std::exception_ptr failure_;
   bool means_to_close_ = false;  // Unlike `closing_`, it outlasts a change.
   bool closing_ = false;

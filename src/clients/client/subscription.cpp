@@ -109,10 +109,8 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   std::optional<Received> next(Duration wait) override {
-    note_use(&quiet_until_);
     if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
     std::unique_lock lock = enter();
-    note_items(taken_, unread_from_, writers_);
     if (!await_message(lock, wait)) return std::nullopt;
     return take_message(arrivals_.front());
   }
@@ -414,7 +412,6 @@ class ShardSubscription final : public PiecemealSubscription {
     Received message = received(arrival, view);
     arrival.read = arrival.messages.size() - rest.size();
     if (!arrival.lane->is_former) taken_[index_of(*arrival.lane)] = view.after;
-    note_use(message.source);
     if (releases_) record_release(message);
     const std::uint32_t source = message.source->index;
     if (arrival.lane->is_former && arrival.lane->generation < marks_[source].since) return message;
@@ -479,11 +476,12 @@ class ShardSubscription final : public PiecemealSubscription {
 
   void connect() {
     for (ShardFeed& lane : lanes_) {
-      lane.link =
-          hub_->link_to(lane.shard, {.connected = [this, &lane](const auto&) { subscribe(lane); },
-                                     .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
-                                     .messages = [this, &lane](ByteView frame) { on_messages(lane, frame); },
-                                     .lost = [this, &lane] { on_lost(lane); }});
+      lane.link = hub_->link_to(lane.shard,
+                                {.connected = [this, &lane](const auto&) { subscribe(lane); },
+                                 .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
+                                 .messages = [this, &lane](ByteView frame) { on_messages(lane, frame); },
+                                 .lost = [this, &lane] { on_lost(lane); }},
+                                options_.deadline ? Carrier::line : Carrier::courier);
     }
     if (options_.until_stop)
       hub_->listen_for_exit(this, [this](protocol::StopOutcome stop) { on_exit(stop.tag); });
@@ -540,7 +538,6 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   void on_messages(ShardFeed& lane, ByteView frame) {
-    note_use(this, &lane);
     std::optional<Cursor> before_first;
     std::optional<Cursor> last;
     const protocol::MessagesView batch =
@@ -548,7 +545,6 @@ class ShardSubscription final : public PiecemealSubscription {
           const auto source = lane.sources.find(message.channel);
           if (source == lane.sources.end())
             throw DecodeError("a message came on a channel that was not asked for");
-          if (!last) note_use(&*source);
           if (!last) before_first = {message.after.index, message.after.taken - 1};
           last = message.after;
         });
@@ -568,7 +564,6 @@ class ShardSubscription final : public PiecemealSubscription {
     lane.received = std::max(batch.after, last.value_or(batch.after));
     quiet_until_ = Instant{};
     arrivals_.push_back({&lane, std::move(messages), *lane.received});
-    note_items(arrivals_);
     lane.queued_bytes += arrivals_.back().bytes();
     if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_ && lane.link) {
       lane.paused = true;

@@ -41,7 +41,6 @@ void TakeoverWatch::ask(NodeId node) {
     const auto reply = from_bytes<protocol::Reply>(frame);
     const auto* status = std::get_if<protocol::ShardStatus>(&reply);
     if (status == nullptr) return;
-    tunnels_.double_datagrams_to(node);
     for (const auto& [owner, listener] : listeners_) listener(node, *status, asked_at);
   };
   const auto closed = [this, node](const std::string& /*cause*/) { questions_.erase(node); };

@@ -1,4 +1,3 @@
-#include "base/working_set.hpp"
 #include "client/io_thread.hpp"
 #include "tagwarden/client_task.hpp"
 
@@ -15,10 +14,7 @@ class ClientTask::Running final : public client::IoThread::Member {
   }
 
   void wake() {
-    if (!alarm_) return;
-    WorkingSet::note(this, head_bytes);
-    is_woken_ = true;
-    thread_.stir(*this);
+    if (alarm_) thread_.stir(*this);
   }
 
   void stop() {
@@ -28,19 +24,12 @@ class ClientTask::Running final : public client::IoThread::Member {
   }
 
  private:
-  void fetch_ahead(Duration /*now*/) const override { (is_woken_ ? when_woken_ : when_due_).fetch(); }
-
-  void take_turn(bool /*has_datagrams*/) override {
-    const WorkingSet::Visit visit{std::exchange(is_woken_, false) ? when_woken_ : when_due_};
-    thread_.run_step([this] { alarm_->set(step_()); });
-  }
+  void fetch_ahead(Duration /*now*/) const override {}
+  void take_turn(bool /*has_datagrams*/) override { alarm_->set(step_()); }
 
   client::IoThread& thread_;
   std::function<Duration()> step_;
   std::optional<client::Alarm> alarm_;
-  bool is_woken_ = false;
-  WorkingSet when_due_;
-  WorkingSet when_woken_;
 };
 
 ClientTask::ClientTask(const ClientThread& thread, std::function<Duration()> step)
@@ -59,7 +48,6 @@ ClientTask::~ClientTask() {
 
 void ClientTask::wake() {
   thread_->home.require("client thread");
-  note_use(this);
   if (thread_->is_this_one()) return running_->wake();
   boost::asio::post(thread_->io, [running = running_] { running->wake(); });
 }

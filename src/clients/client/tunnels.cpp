@@ -14,9 +14,9 @@ constexpr std::size_t waiting_for_each_handshake = 10;
 
 }  // namespace
 
-std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers) {
+std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers, Carrier carrier) {
   NodeTunnel& tunnel = to(node);
-  std::unique_ptr<Call> call = tunnel.call(shard, std::move(handlers));
+  std::unique_ptr<Call> call = tunnel.call(shard, std::move(handlers), carrier);
   if (!tunnel.awaits_dialling()) return call;
   const protocol::ShardEntry& entry = topology_.shards.at(shard);
   const std::size_t copy = std::ranges::find(entry.copies, node) - entry.copies.begin();

@@ -19,12 +19,12 @@ class Tunnels {
   Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
       : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
 
-  std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers);
+  std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers,
+                             Carrier carrier = Carrier::courier);
   /// Whether a call to that node would need no handshake.
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
   Duration wait_before_followers() { return leaders_first_.wait_before_followers(steady_now()); }
-  void double_datagrams_to(NodeId node) { nodes_.at(node).tunnel->double_next_datagrams(); }
   /// The nodes, or their addresses, may have changed.
   void ask_for_nodes() { directory_.probe(); }
 
