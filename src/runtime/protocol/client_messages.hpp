@@ -144,6 +144,7 @@ struct Subscribe {
   std::optional<Cursor> cursor;  // From an earlier subscription to the same channels.
   Start start = Start::now;      // Used with neither a cursor nor a durable name.
   std::optional<Ticket> ticket;  // The channels are that seat's, and only that tenure's messages are wanted.
+  bool packed = false;           // They come in the Commands frames of seat_frames.hpp.
 };
 
 /// A durable subscriber needs nothing before the cursor any more.
@@ -237,11 +238,12 @@ struct EditNodes {
   std::optional<NodeList> wanted;
 };
 
-using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
-                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
-                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn,
-                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover, FindSeats, Mend>;
+using Request =
+    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
+                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
+                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
+                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog, Resend,
+                 AwaitTakeover, FindSeats, Mend, TellCommands>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

@@ -2,6 +2,7 @@
 
 // What a shard's leader knows of the clients that feed it.
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -18,6 +19,28 @@ inline constexpr std::array attendance_names{"forced_off", "silent", "connected"
 
 inline const char* name_of(Attendance state) { return attendance_names.at(static_cast<std::size_t>(state)); }
 
+/// What a roamer got of one seat's commands. Only it knows when they arrived.
+struct CommandCounts {
+  std::uint64_t fresh = 0;
+  std::uint64_t late = 0;
+  std::uint64_t missing = 0;
+  Duration worst_age{};
+  bool is_stopped = false;  // Its fail-safe is on.
+
+  void add(const CommandCounts& more) {
+    fresh += more.fresh;
+    late += more.late;
+    missing += more.missing;
+    worst_age = std::max(worst_age, more.worst_age);
+    is_stopped = is_stopped || more.is_stopped;
+  }
+};
+
+/// From a seat's holder, a few times a second, within its open session. There is no answer.
+struct TellCommands {
+  CommandCounts since_last;
+};
+
 /// A seat or a port of one vehicle. For one that has given up its seat, it is the pool.
 struct Post {
   std::string vehicle;
@@ -26,8 +49,9 @@ struct Post {
   Attendance state = Attendance::connected;
   Duration away_for{};  // Unless it is connected.
   std::string forced_by;
-  std::optional<Duration> clock_ahead;  // As its client last said.
-  std::optional<Duration> command_age;  // Of the last message that it was sent.
+  std::optional<Duration> clock_ahead;    // As its client last said.
+  std::optional<Duration> command_age;    // Of the last message that it was sent.
+  std::optional<CommandCounts> commands;  // As a roamer has reported in the last two seconds.
 };
 
 /// The sum of a shard's posts.
@@ -36,6 +60,9 @@ struct FleetStanding {
   Duration worst_clock{};
   Duration oldest_command{};  // Of those that are connected.
   std::vector<Post> silent;   // Those that have been so longest.
+  CommandCounts commands;     // Of the connected ones that report.
+  std::uint64_t stopped = 0;  // How many of those have their fail-safe on,
+  std::vector<Post> starved;  // and the few that have missed the most commands.
 };
 
 /// For an operator. The answer is a Fleet.

@@ -6,14 +6,13 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
-#include "protocol/client_frames.hpp"
+#include "protocol/seat_frames.hpp"
 
 namespace tw::protocol {
 namespace {
 
 using Objection = std::optional<std::string>;
 
-constexpr std::uint32_t max_items = 32'768;
 constexpr std::size_t max_name_bytes = 4096;
 
 bool matches(const std::vector<std::string>& patterns, const std::string& name) {
@@ -74,8 +73,9 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   const auto find = [&](const FindSeats& asked) { return objection_to_holder(asked.holder); };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
-    using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
-                                           GetStatus, AwaitTakeover, AwaitServing, PassOn, TellClock, Resend>;
+    using ForAnyone =
+        boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge, GetStatus,
+                             AwaitTakeover, AwaitServing, PassOn, TellClock, Resend, TellCommands>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
@@ -113,8 +113,8 @@ Request decode_request(ByteView frame) {
   auto request = from_bytes<Request>(frame);
   const auto* resend = std::get_if<Resend>(&request);
   if (const auto* publish = resend != nullptr ? &resend->unsaved : std::get_if<Publish>(&request)) {
-    if (publish->count > max_items)
-      throw DecodeError(fmt::format("one request may publish {} messages at most", max_items));
+    if (publish->count > Items::most)
+      throw DecodeError(fmt::format("one request may publish {} messages at most", Items::most));
     ByteView items = publish->items;
     for (std::uint32_t item = 0; item < publish->count; ++item) take_item(items);
     if (!items.empty()) throw DecodeError("bytes are left over after the last message");

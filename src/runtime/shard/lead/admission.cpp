@@ -120,22 +120,20 @@ void Admission::warn_of_dropped_parcel(ShardId sender, const DecodeError& error)
                        fmt::format("a parcel from shard {} is dropped: {}", sender, error.what()));
 }
 
-Time Admission::first_tag(const protocol::Request& request) const {
-  const auto* publish = std::get_if<protocol::Publish>(&request);
-  if (publish == nullptr || publish->count == 0) return Time::min();
-  ByteView items = publish->items;
-  const protocol::ItemView item = protocol::take_item(items);
+Time Admission::first_tag(protocol::Items items) const {
+  if (items.left() == 0) return Time::min();
+  const protocol::ItemView item = items.take();
   const Tag stamp{parts_.engine.now()};
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
-bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
-  ByteView items = request.items;
-  for (std::size_t left = request.count; left > 0; --left) {
-    if (fence_.admits(protocol::take_item(items).federate)) return true;
+bool Admission::is_waited_for(ClientId client, protocol::Items items) const {
+  const std::uint64_t first_number = items.number();
+  while (items.left() > 0) {
+    if (fence_.admits(items.take().federate)) return true;
   }
   return std::ranges::any_of(ingress_.unsaved_of(client), [&](const protocol::Unsaved& port) {
-    return port.last >= request.first_number && fence_.admits(port.federate);
+    return port.last >= first_number && fence_.admits(port.federate);
   });
 }
 
@@ -143,38 +141,57 @@ void Admission::on_request(ClientId client, const protocol::Request& request,
                            const protocol::Permit& permit) {
   if (const auto* resend = std::get_if<protocol::Resend>(&request)) {
     if (resend->term == parts_.log.term_at(parts_.log.last()) && ingress_.was_first_to_resume(client))
-      on_request(client, resend->unsaved, permit);
+      on_items(client, protocol::Items{resend->unsaved}, permit);
     return;
   }
-  const Time tag = first_tag(request);
-  const bool queues = requests_.holds(client);
-  if (!queues && tag <= limit_for_clients()) return serve(client, request, permit);
+  if (const auto* items = std::get_if<protocol::Publish>(&request))
+    return on_items(client, protocol::Items{*items}, permit);
+  if (!requests_.holds(client)) return serve(client, request, permit);
+  if (const auto kept = let_wait(client, permit)) {
+    requests_.add(client, Time::min(), to_bytes(request).size(),
+                  [this, client, request = request, kept] { serve(client, request, *kept); });
+  }
+}
+
+void Admission::on_items(ClientId client, const protocol::Items& items, const protocol::Permit& permit) {
+  const Time limit = limit_for_clients();
+  if (!requests_.holds(client) && (limit == forever || first_tag(items) <= limit))
+    return publish(client, items, permit);
+  if (const auto kept = let_wait(client, permit)) {
+    const auto store = std::make_shared<Bytes>();
+    requests_.add(
+        client, first_tag(items), items.bytes(),
+        [this, client, store, copy = items.copied_to(*store), kept] { publish(client, copy, *kept); });
+  }
+}
+
+std::shared_ptr<const protocol::Permit> Admission::let_wait(ClientId client, const protocol::Permit& permit) {
   if (requests_.bytes() > most_waiting_bytes) {
     // The client sends again all that is unsaved.
     requests_.forget(client);
-    return ingress_.turn_away(client,
-                              fmt::format("shard {} is sent more messages than it can run", parts_.spec.id));
+    ingress_.turn_away(client, fmt::format("shard {} is sent more messages than it can run", parts_.spec.id));
+    return nullptr;
   }
   std::shared_ptr<const protocol::Permit> kept = permits_[client].lock();
   if (!kept) permits_[client] = kept = std::make_shared<const protocol::Permit>(permit);
-  const auto* publish = std::get_if<protocol::Publish>(&request);
-  requests_.add(client, tag, publish != nullptr ? publish->items.size() : to_bytes(request).size(),
-                [this, client, request = request, kept] { serve(client, request, *kept); });
+  return kept;
+}
+
+void Admission::publish(ClientId client, const protocol::Items& items, const protocol::Permit& permit) {
+  const std::optional<Tag>& stop = parts_.state.stop;
+  if (closed_stop_ != stop) closed_stop_.reset();
+  if (closed_stop_ && engine_.now() > stop->time && first_tag(items) <= stop->time)
+    return ingress_.turn_away(client, "tags from before the stop wait until it is over");
+  if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
+  if (stop && first_tag(items) > stop->time) taken_past_stop_ += items.bytes();
+  const bool fenced = fence_.limits_ingress() && !is_waited_for(client, items);
+  ingress_.publish(client, items, permit, fenced ? fence_.describe_limit() : no_room_());
 }
 
 void Admission::serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit) {
   std::visit(
       Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open, permit); },
-                 [&](const protocol::Publish& publish) {
-                   const std::optional<Tag>& stop = parts_.state.stop;
-                   if (closed_stop_ != stop) closed_stop_.reset();
-                   if (closed_stop_ && engine_.now() > stop->time && first_tag(request) <= stop->time)
-                     return ingress_.turn_away(client, "tags from before the stop wait until it is over");
-                   if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
-                   if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
-                   const bool fenced = fence_.limits_ingress() && !is_waited_for(client, publish);
-                   ingress_.publish(client, publish, permit, fenced ? fence_.describe_limit() : no_room_());
-                 },
+                 [&](const protocol::TellCommands& told) { ingress_.take_counts(client, told.since_last); },
                  [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
                  [&](const protocol::GetEpoch& asked) { ingress_.tell_epoch(client, asked); },
                  [&](const protocol::ListShards& wanted) { ingress_.list_shards(client, wanted); },

@@ -16,7 +16,8 @@ concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<
     std::same_as<T, protocol::GetEpoch> || std::same_as<T, protocol::ListShards> ||
     std::same_as<T, protocol::ForceOff> || std::same_as<T, protocol::TakeSeat> ||
     std::same_as<T, protocol::Readmit> || std::same_as<T, protocol::TellClock> ||
-    std::same_as<T, protocol::Resend> || std::same_as<T, protocol::FindSeats>;
+    std::same_as<T, protocol::Resend> || std::same_as<T, protocol::FindSeats> ||
+    std::same_as<T, protocol::TellCommands>;
 
 /// Decides when parcels and clients' messages enter a shard. As a rule that is at once. But a swamped shard
 /// takes in only a little more than it has run, since deep queues would fill memory and slow it further. A
@@ -35,6 +36,7 @@ class Admission {
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   /// It holds a SessionRequest.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
+  void on_items(ClientId client, const protocol::Items& items, const protocol::Permit& permit);
   void forget(ClientId client);
   /// For as long as the present stop stands. A client that works off a backlog would keep it from its rest.
   void turn_away_late_tags() { closed_stop_ = parts_.state.stop; }
@@ -64,9 +66,12 @@ class Admission {
   [[nodiscard]] Time limit() const;
   [[nodiscard]] Time limit_for_clients() const;
   [[nodiscard]] bool stop_needs_no_ingress() const;
-  [[nodiscard]] Time first_tag(const protocol::Request& request) const;
+  [[nodiscard]] Time first_tag(protocol::Items items) const;
   /// The fence admits one of the request's ports, or one whose items the client has behind it.
-  [[nodiscard]] bool is_waited_for(ClientId client, const protocol::Publish& request) const;
+  [[nodiscard]] bool is_waited_for(ClientId client, protocol::Items items) const;
+  /// Returns the permit for a request that is to wait, or null if the client has been turned away instead.
+  std::shared_ptr<const protocol::Permit> let_wait(ClientId client, const protocol::Permit& permit);
+  void publish(ClientId client, const protocol::Items& items, const protocol::Permit& permit);
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
 
   LeaderParts parts_;

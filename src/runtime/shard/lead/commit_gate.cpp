@@ -16,6 +16,8 @@ std::size_t CommitGate::seal(order::News news, Time now) {
   uncommitted_bytes_ += size;
   if (batch || !actions_.empty()) uncommitted_.push_back({sealed_, size, std::exchange(actions_, {})});
   if (batch || !news.empty()) waiting_.push_back({sealed_, std::move(batch), std::move(news)});
+  unawaited_actions_ = 0;
+  ++turnovers_;
   return size;
 }
 
@@ -24,6 +26,8 @@ std::vector<history::Quarantine> CommitGate::drop_open_batch() {
   history::scan_records(batch_.view(), [&](const history::Quarantine& note) { quarantines.push_back(note); });
   batch_.clear();
   actions_.clear();
+  unawaited_actions_ = 0;
+  ++turnovers_;
   return quarantines;
 }
 

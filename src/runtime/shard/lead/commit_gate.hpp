@@ -40,12 +40,19 @@ class CommitGate {
   /// Its leader must log nothing more until some of that is committed.
   [[nodiscard]] bool is_full() const { return uncommitted_bytes() >= most_uncommitted_bytes; }
   [[nodiscard]] bool has_unsealed() const { return !batch_.empty() || !actions_.empty(); }
-  [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
+  [[nodiscard]] bool has_actions() const { return actions_.size() > unawaited_actions_; }
   /// When the oldest batch that may not leave yet was sealed; `forever` if there is none.
   [[nodiscard]] Time waiting_since() const;
 
   /// Runs `action` once everything logged so far is committed. If this leader is deposed first, never.
   void after_commit(std::function<void()> action) { actions_.push_back(std::move(action)); }
+  /// The same for one that nobody waits for, which `has_actions` leaves out.
+  void after_unawaited_commit(std::function<void()> action) {
+    after_commit(std::move(action));
+    ++unawaited_actions_;
+  }
+  /// How often the open batch has been sealed or dropped, even while it was empty.
+  [[nodiscard]] std::uint64_t turnovers() const { return turnovers_; }
 
   /// Later batches point to this round, which is committed.
   void set_round(const Round& round) {
@@ -77,6 +84,8 @@ class CommitGate {
   replication::Consensus& consensus_;
   history::Writer batch_;
   std::vector<std::function<void()>> actions_;
+  std::size_t unawaited_actions_ = 0;
+  std::uint64_t turnovers_ = 0;
   std::deque<Cleared> waiting_;
   std::deque<Uncommitted> uncommitted_;
   std::size_t uncommitted_bytes_ = 0;

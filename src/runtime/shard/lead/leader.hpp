@@ -35,8 +35,8 @@ class Leader {
   [[nodiscard]] bool is_far_behind() const { return runner_.is_far_behind(); }
 
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
-  void on_recalled(WorkerAddress from, Recalled answer) {
-    subscriptions_.on_recalled(from, std::move(answer), copy_.monotonic());
+  void on_recalled(WorkerAddress from, const Recalled& answer) {
+    subscriptions_.on_recalled(from, answer, copy_.monotonic());
   }
   SettingsKeeper& settings() { return settings_; }
   [[nodiscard]] std::vector<ShardId> unheard_shards() const { return links_.unheard(copy_.monotonic()); }
@@ -44,6 +44,11 @@ class Leader {
   /// `answer` sends the client the shard's status.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
                   std::function<void()> answer);
+  void on_readings(ClientId client, const protocol::Items& readings, const protocol::Permit& permit) {
+    if (requests_.has_released()) return;
+    prepare_for_input();
+    admission_.on_items(client, readings, permit);
+  }
   void on_client_closed(ClientId client) { requests_.forget(client); }
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
   void quarantine(std::uint32_t federate, const order::Failure& failure);

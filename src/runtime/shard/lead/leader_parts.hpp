@@ -56,6 +56,9 @@ class LeaderParts {
     engine_.quarantine(federate, tag, failure);
   }
   void after_commit(std::function<void()> action) const { gate_.after_commit(std::move(action)); }
+  void after_unawaited_commit(std::function<void()> action) const {
+    gate_.after_unawaited_commit(std::move(action));
+  }
 
   /// Runs `action` once an entry that is written after this call is committed, even if the shard is idle.
   void after_fresh_commit(std::function<void()> action) const {

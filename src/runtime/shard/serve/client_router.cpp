@@ -19,11 +19,21 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
     if (bytes_ahead_ > most_bytes_ahead) end_takeover(nullptr);
     return;
   }
+  std::optional<protocol::Items> readings;
   protocol::Request request;
   try {
-    request = protocol::decode_request(frame);
+    if (protocol::is_of_kind(frame, protocol::readings_kind)) {
+      readings = protocol::Items::of_readings(frame);
+    } else {
+      request = protocol::decode_request(frame);
+    }
   } catch (const DecodeError& error) {
     return send(protocol::Refused{.reason = fmt::format("the request is malformed: {}", error.what())});
+  }
+  if (readings) {
+    if (!serving_) return copy_.network.send(client, redirection());
+    served_.insert(client);
+    return leader->on_readings(client, *readings, permit);
   }
   if (auto objection = permit.objection_to(request, copy_.spec))
     return send(protocol::Refused{.reason = std::move(*objection)});

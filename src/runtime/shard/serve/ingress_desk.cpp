@@ -94,11 +94,13 @@ void IngressDesk::record(const history::Session& session) {
 }
 
 void IngressDesk::record_saved(const history::Session& before, std::uint64_t through,
-                               std::vector<history::PortCount> ports, Traces traces) {
+                               const std::vector<history::PortCount>& ports, Traces traces) {
   if (traces.ids.empty() && traces.sequences.empty() &&
       std::ranges::none_of(ports, [](const auto& port) { return port.digest.has_value(); })) {
-    history::Published more{before.number, static_cast<std::uint32_t>(through - before.saved)};
-    more.ports.reserve(ports.size());
+    history::Published& more = published_;
+    more.session = before.number;
+    more.items = static_cast<std::uint32_t>(through - before.saved);
+    more.ports.clear();
     for (const history::PortCount& port : ports) {
       more.ports.push_back({port.federate, static_cast<std::uint32_t>(port.messages),
                             static_cast<std::uint32_t>(port.declarations)});
@@ -108,7 +110,7 @@ void IngressDesk::record_saved(const history::Session& before, std::uint64_t thr
   }
   history::Session more = same_as(before);
   more.saved = through;
-  more.ports = std::move(ports);
+  more.ports = ports;
   tables_.apply(more);
   // The tables have these already.
   more.ids = std::move(traces.ids);
@@ -328,14 +330,13 @@ bool IngressDesk::is_stale(const protocol::ItemView& item, Time sent_at) const {
   return engine_.now() > later_by(sent_at, std::max(stale_after, least_stale_delay));
 }
 
-void IngressDesk::tell_further_faults(ClientId client, const protocol::Refused& first, ByteView rest,
-                                      std::size_t count, const std::string& session,
-                                      const protocol::Permit& permit) {
+void IngressDesk::tell_further_faults(ClientId client, const protocol::Refused& first, protocol::Items rest,
+                                      const std::string& session, const protocol::Permit& permit) {
   protocol::Refusals all{{first}};
   // A sound item, such as a sign-on, may change what its port makes of the next.
   std::set<std::uint32_t> unsettled;
-  for (std::size_t later = 1; later <= count && all.items.size() < most_refusals_at_once; ++later) {
-    const protocol::ItemView item = protocol::take_item(rest);
+  for (std::size_t later = 1; rest.left() > 0 && all.items.size() < most_refusals_at_once; ++later) {
+    const protocol::ItemView item = rest.take();
     if (only_keeps_place(item) || unsettled.contains(item.federate)) continue;
     if (auto fault = fault_in(item, client, session, permit)) {
       all.items.push_back({first.number + later, false, std::move(*fault)});
@@ -375,11 +376,10 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
 }
 
 // Hundreds of other clients have been served since this one's last frame, so none of this is in the cache.
-void IngressDesk::fetch_ahead(ClientId client, const protocol::Publish& request) const {
+void IngressDesk::fetch_ahead(ClientId client, protocol::Items items) const {
   boost::container::static_vector<const Port*, 8> ports;
-  ByteView items = request.items;
-  for (std::size_t left = std::min<std::size_t>(request.count, ports.capacity()); left > 0; --left) {
-    const std::uint32_t federate = protocol::take_item(items).federate;
+  for (std::size_t left = std::min<std::size_t>(items.left(), ports.capacity()); left > 0; --left) {
+    const std::uint32_t federate = items.take().federate;
     if (federate >= ports_.size()) continue;
     prefetch<2>(ports.emplace_back(&ports_[federate]));
     prefetch(&parts_.spec.federates[federate].ingress);
@@ -408,45 +408,64 @@ void IngressDesk::confirm_after_commit(ClientId client, const protocol::Saved& s
   });
 }
 
-void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+void IngressDesk::confirm_readings(ClientId client, std::uint64_t through) {
+  const std::uint64_t turnover = parts_.gate.turnovers();
+  if (receipts_.empty() || receipts_.back().turnover != turnover)
+    parts_.after_unawaited_commit([this, turnover] { send_receipts(turnover); });
+  receipts_.push_back({client, through, turnover});
+}
+
+void IngressDesk::send_receipts(std::uint64_t turnover) {
+  for (; !receipts_.empty() && receipts_.front().turnover <= turnover; receipts_.pop_front()) {
+    // An earlier one is of a batch that was dropped.
+    if (receipts_.front().turnover == turnover)
+      parts_.network.send(receipts_.front().client, protocol::receipt_frame(receipts_.front().through));
+  }
+}
+
+void IngressDesk::publish(ClientId client, protocol::Items items, const protocol::Permit& permit,
                           const std::optional<std::string>& no_room) {
-  fetch_ahead(client, request);
+  fetch_ahead(client, items);
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
   const history::Session& before = *connection->held;
   const bool counts_ports = !protocol::is_nameless(before.name);
-  std::vector<history::PortCount> ports;
+  const std::uint64_t first_number = items.number();
+  const std::size_t count_sent = items.left();
+  std::vector<history::PortCount>& ports = counts_;
+  ports.clear();
+  bool has_sign = false;
   Traces traces;
   const bool has_plenty =
-      !counts_ports || (before.saved > 0 && tables_.shares.has_places_for_anyone(request.count));
-  const std::size_t room = has_plenty ? request.count : room_for(before);
+      !counts_ports || (before.saved > 0 && tables_.shares.has_places_for_anyone(count_sent));
+  const std::size_t room = has_plenty ? count_sent : room_for(before);
   std::set<std::uint32_t> new_ports;
   const auto overflows = [&](std::uint32_t federate) {
-    if (room >= request.count) return false;
+    if (room >= count_sent) return false;
     if (!std::ranges::binary_search(before.ports, federate, {}, &history::PortCount::federate))
       new_ports.insert(federate);
     return new_ports.size() > room;
   };
   protocol::Saved saved{before.saved};
   std::optional<protocol::Refused> refusal;
-  ByteView items = request.items;
-  for (std::size_t i = 0; i < request.count && !refusal; ++i) {
-    const protocol::ItemView item = protocol::take_item(items);
-    const std::uint64_t number = request.first_number + i;
+  while (items.left() > 0 && !refusal) {
+    const std::uint64_t number = items.number();
+    const protocol::ItemView item = items.take();
+    has_sign = has_sign || item.sign;
     if (number > 0 && number <= saved.through) continue;
     if (number != saved.through + 1) {
       refusal = {number, false,
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
     } else if (auto fault = fault_in(item, client, connection->session, permit)) {
       refusal = {number, false, std::move(*fault)};
-      tell_further_faults(client, refusal.value(), items, request.count - i - 1, connection->session, permit);
+      tell_further_faults(client, refusal.value(), items, connection->session, permit);
     } else if (overflows(item.federate)) {
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
       engine_.expiry().excuse(item.federate);
       excuse_unsaved(*connection, number);
-    } else if (is_stale(item, request.sent_at)) {
+    } else if (is_stale(item, items.sent_at())) {
       refusal = {number, true,
                  fmt::format("a message for {} was on its way for longer than the port's stale_after",
                              parts_.spec.federates[item.federate].name)};
@@ -466,8 +485,11 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       ports.back().add(count);
     }
   }
-  if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(traces));
-  if (!refusal || saved.through >= request.first_number) confirm_after_commit(client, saved);
+  if (saved.through != before.saved) record_saved(before, saved.through, ports, std::move(traces));
+  if (!refusal || saved.through >= first_number) {
+    items.are_readings() ? confirm_readings(client, saved.through) : confirm_after_commit(client, saved);
+    if (has_sign && items.are_readings()) parts_.after_commit([] {});  // Its holder waits for that receipt.
+  }
   if (!refusal) return;
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
@@ -504,6 +526,13 @@ void IngressDesk::take_clock(ClientId client, const protocol::TellClock& told) {
   const auto found = connections_.find(client);
   if (found != connections_.end())
     found->second.caller.clock_ahead = std::clamp(told.ahead, -latest_time, latest_time);
+}
+
+void IngressDesk::take_counts(ClientId client, const protocol::CommandCounts& counts) {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) return;
+  std::optional<CommandWindow>& window = found->second.caller.commands;
+  (window ? *window : window.emplace()).add(counts, engine_.now());
 }
 
 IngressDesk::Contact IngressDesk::last_contact(std::uint32_t port) const {

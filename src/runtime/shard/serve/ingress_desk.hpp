@@ -7,9 +7,10 @@
 #include <set>
 #include <string>
 
-#include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
+#include "protocol/seat_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
+#include "shard/serve/command_window.hpp"
 
 namespace tw::shard {
 
@@ -23,6 +24,7 @@ class IngressDesk {
     std::string certificate;
     bool is_driver = false;
     std::optional<Duration> clock_ahead;
+    std::optional<CommandWindow> commands;
   };
 
   struct Contact {
@@ -36,7 +38,7 @@ class IngressDesk {
   void open(ClientId client, const protocol::OpenSession& request, const protocol::Permit& permit);
   void list_shards(ClientId client, const protocol::ListShards& request);
   /// `no_room` says why the shard can save nothing more just now, if that is so.
-  void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+  void publish(ClientId client, protocol::Items items, const protocol::Permit& permit,
                const std::optional<std::string>& no_room);
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
   void take_seat(ClientId client, const protocol::TakeSeat& request);
@@ -44,6 +46,7 @@ class IngressDesk {
   void force_off(ClientId client, const protocol::ForceOff& request, const protocol::Permit& permit);
   void readmit(ClientId client, const protocol::Readmit& request, const protocol::Permit& permit);
   void take_clock(ClientId client, const protocol::TellClock& told);
+  void take_counts(ClientId client, const protocol::CommandCounts& counts);
   /// Refuses, for the time being, all that the client has sent and is not saved.
   void turn_away(ClientId client, std::string reason);
   /// As the client said at its opening, of the ports that it may use.
@@ -114,7 +117,7 @@ class IngressDesk {
   /// Whether a stamp would hide that it has been on its way for longer than its port's `stale_after`.
   [[nodiscard]] bool is_stale(const protocol::ItemView& item, Time sent_at) const;
   /// `rest` are the items that follow the refused one in its Publish.
-  void tell_further_faults(ClientId client, const protocol::Refused& first, ByteView rest, std::size_t count,
+  void tell_further_faults(ClientId client, const protocol::Refused& first, protocol::Items rest,
                            const std::string& session, const protocol::Permit& permit);
   /// Whether its port has saved a message with its id.
   [[nodiscard]] bool is_repeat(const protocol::ItemView& item) const;
@@ -137,10 +140,13 @@ class IngressDesk {
   void reply_if_leading(ClientId client, protocol::Reply answer) const;
   void record(const history::Session& session);
   void record_saved(const history::Session& before, std::uint64_t through,
-                    std::vector<history::PortCount> ports, Traces traces);
-  void fetch_ahead(ClientId client, const protocol::Publish& request) const;
+                    const std::vector<history::PortCount>& ports, Traces traces);
+  void fetch_ahead(ClientId client, protocol::Items items) const;
   /// Unlike `reply_after_commit`, it needs no allocation for each reply.
   void confirm_after_commit(ClientId client, const protocol::Saved& saved);
+  /// A receipt for readings hurries no entry.
+  void confirm_readings(ClientId client, std::uint64_t through);
+  void send_receipts(std::uint64_t turnover);
   void evict_holder(const std::string& session);
 
   LeaderParts parts_;
@@ -152,6 +158,14 @@ class IngressDesk {
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
   std::deque<std::pair<ClientId, protocol::Saved>> unconfirmed_;
+  struct Receipt {
+    ClientId client = 0;
+    std::uint64_t through = 0;
+    std::uint64_t turnover = 0;  // The gate's.
+  };
+  std::deque<Receipt> receipts_;
+  history::Published published_;            // Its memory is used again.
+  std::vector<history::PortCount> counts_;  // Likewise.
   Bytes frame_;
 };
 

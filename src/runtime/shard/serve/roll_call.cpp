@@ -10,7 +10,7 @@ namespace {
 
 using protocol::Attendance;
 
-constexpr std::size_t silent_posts_told = 32;
+constexpr std::size_t posts_told = 32;
 
 }  // namespace
 
@@ -61,6 +61,7 @@ void RollCall::look_at(std::span<const std::uint32_t> ports) {
   } else if (seen.caller != nullptr) {
     take_command(commands_by_certificate_, seen.caller->certificate);
   }
+  if (seen.caller != nullptr && seen.caller->commands) seen.commands = seen.caller->commands->recent(now_);
   seen_.push_back(seen);
 }
 
@@ -94,7 +95,8 @@ protocol::Post RollCall::describe(const Seen& seen) const {
           .away_for = seen.away_for,
           .forced_by = bar != nullptr ? bar->by : "",
           .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
-          .command_age = seen.command_age};
+          .command_age = seen.command_age,
+          .commands = seen.commands};
 }
 
 protocol::Fleet RollCall::all() const {
@@ -116,6 +118,7 @@ protocol::FleetStanding RollCall::summary() const {
   protocol::FleetStanding sum;
   const auto count = [&](Attendance state) { ++sum.posts.at(static_cast<std::size_t>(state)); };
   std::vector<const Seen*> silent;
+  std::vector<const Seen*> starved;
   for (const Seen& seen : seen_) {
     count(seen.state);
     if (seen.state == Attendance::silent) silent.push_back(&seen);
@@ -123,14 +126,23 @@ protocol::FleetStanding RollCall::summary() const {
     sum.worst_clock =
         std::max(sum.worst_clock, std::chrono::abs(seen.caller->clock_ahead.value_or(Duration{})));
     sum.oldest_command = std::max(sum.oldest_command, seen.command_age.value_or(Duration{}));
+    if (!seen.commands) continue;
+    sum.commands.add(*seen.commands);
+    sum.stopped += seen.commands->is_stopped ? 1 : 0;
+    if (seen.commands->is_stopped || seen.missed() > 0) starved.push_back(&seen);
   }
   for (const auto& [name, absence] : parts_.tables.absences.by_name()) {
     if (!absence.pool.empty())
       count(absence.sign == tw::Sign::forced ? Attendance::forced_off : Attendance::parked);
   }
-  const std::span told = std::span{silent}.first(std::min(silent.size(), silent_posts_told));
-  std::ranges::partial_sort(silent, silent.begin() + std::ssize(told), std::greater{}, &Seen::away_for);
-  for (const Seen* seen : told) sum.silent.push_back(describe(*seen));
+  const auto tell_worst = [this](std::vector<const Seen*>& all, auto badness,
+                                 std::vector<protocol::Post>& out) {
+    const std::span told = std::span{all}.first(std::min(all.size(), posts_told));
+    std::ranges::partial_sort(all, all.begin() + std::ssize(told), std::greater{}, badness);
+    for (const Seen* seen : told) out.push_back(describe(*seen));
+  };
+  tell_worst(silent, &Seen::away_for, sum.silent);
+  tell_worst(starved, &Seen::missed, sum.starved);
   return sum;
 }
 

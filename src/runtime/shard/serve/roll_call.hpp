@@ -22,6 +22,9 @@ class RollCall {
     protocol::Attendance state = protocol::Attendance::connected;
     Duration away_for{};
     std::optional<Duration> command_age;
+    std::optional<protocol::CommandCounts> commands;
+
+    [[nodiscard]] std::uint64_t missed() const { return commands ? commands->late + commands->missing : 0; }
   };
 
   void look_at(std::span<const std::uint32_t> ports);

@@ -83,6 +83,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
             .reading = {std::move(channels), parts_.spec},
             .place = place,
             .durable = durable,
+            .unsent = FeedWriter{request.packed},
             .later_starts = std::move(later_starts),
             .certificate = certificate};
   if (request.ticket) {
@@ -176,7 +177,7 @@ void Subscriptions::seek_earliest_lender(Feed& feed) const {
   feed.lenders.reset();
 }
 
-void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration now) {
+void Subscriptions::on_recalled(WorkerAddress from, const Recalled& answer, Duration now) {
   const Recall& question = answer.question;
   const auto found = feeds_.find(question.client);
   if (found == feeds_.end()) return;
@@ -185,13 +186,13 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
       feed.reading.channels() != question.channels)
     return;
   feed.lenders->on_answer(from, answer, now);
-  std::erase_if(answer.messages, [&](const protocol::Message& each) {
-    return !feed.covers(each.channel, each.tag, each.after.index);
-  });
+  for (const protocol::Message& each : answer.messages) {
+    if (feed.covers(each.channel, each.tag, each.after.index))
+      feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  }
   feed.place = answer.after;
   seek_earliest_lender(feed);
-  if (!answer.messages.empty())
-    reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
+  if (!feed.unsent.empty()) feed.unsent.send(parts_.network, feed.client, feed.place.cursor, std::nullopt);
 }
 
 Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned) {
@@ -338,7 +339,7 @@ void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped
       stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
-  parts_.network.send(feed.client, feed.unsent.finish(resume_at(feed), at_stop));
+  feed.unsent.send(parts_.network, feed.client, resume_at(feed), at_stop);
   feed.speak_at = (now + heartbeat) / heartbeat_grid * heartbeat_grid;
 }
 

@@ -5,10 +5,10 @@
 #include <queue>
 #include <set>
 
-#include "protocol/client_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
 #include "shard/retain/trimmer.hpp"
 #include "shard/serve/durable_places.hpp"
+#include "shard/serve/feed_writer.hpp"
 #include "shard/serve/recall.hpp"
 
 namespace tw::shard {
@@ -25,7 +25,7 @@ class Subscriptions {
   void acknowledge(ClientId client, history::Cursor cursor);
   void forget(ClientId client);
   [[nodiscard]] bool any() const { return !feeds_.empty(); }
-  void on_recalled(WorkerAddress from, Recalled answer, Duration now);
+  void on_recalled(WorkerAddress from, const Recalled& answer, Duration now);
 
   /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to
   /// call it again.
@@ -51,7 +51,7 @@ class Subscriptions {
     Duration speak_at = Duration::min();
     std::optional<Tag> told_of_stop;
     bool answered = true;  // It has been told where it starts.
-    protocol::MessagesWriter unsent;
+    FeedWriter unsent;
     bool in_step = false;
     bool awaits_heartbeat = false;  // It is in `heartbeats_`.
     std::uint64_t pass = 0;         // The last pass that it took part in,
