@@ -6,6 +6,7 @@
 
 #include "courier/tunnel.hpp"
 #include "protocol/permit.hpp"
+#include "protocol/seat_frames.hpp"
 #include "shard/worker/environment.hpp"
 
 namespace tw::net {
@@ -65,8 +66,11 @@ class CallBatch {
            std::shared_ptr<SharedCall> opened = {}) {
     words_.push_back({call, word, body.size(), counted, std::move(opened)});
     append(bodies_, body);
+    is_awaited_ = is_awaited_ || word != CallWord::frame || !can_wait(body);
   }
 
+  /// Whether it has anything but seats' readings and reports, which need no answer before the next cycle.
+  [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   [[nodiscard]] std::span<const Word> words() const { return words_; }
 
   /// Returns all that it holds, and keeps its own memory unless that is much. One copy into memory of the
@@ -77,6 +81,7 @@ class CallBatch {
     CallBatch all = *this;
     words_.clear();
     bodies_.clear();
+    is_awaited_ = false;
     return all;
   }
 
@@ -88,8 +93,15 @@ class CallBatch {
   }
 
  private:
+  static bool can_wait(ByteView frame) {
+    constexpr std::uint8_t report_kind =
+        boost::mp11::mp_find<protocol::Request, protocol::TellCommands>::value;
+    return protocol::is_of_kind(frame, protocol::readings_kind) || protocol::is_of_kind(frame, report_kind);
+  }
+
   std::vector<Word> words_;
   Bytes bodies_;
+  bool is_awaited_ = false;
 };
 
 /// The batches that one thread is gathering, by their takers.

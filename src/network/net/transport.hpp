@@ -35,7 +35,16 @@ class Transport final : public shard::Network {
   /// These two take a call whose Hello has been checked. Any thread may call them.
   void answer_peer(const protocol::PeerPurpose& caller, Stream stream);
   void answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit);
-  BatchTaker& tunnel_desk() { return desk_; }
+  BatchTaker& tunnel_desk() { return desk_.mailbox(); }
+
+  /// Follows the loop's `receive`, for the clients that come through tunnels.
+  void receive() { desk_.receive(); }
+  /// Comes before the loop's `sleep`, and returns false if a client is waiting already. `ends_by_next_cycle`:
+  /// seats' readings lose nothing if they wait for the end of that sleep.
+  bool may_sleep(bool ends_by_next_cycle) {
+    return desk_.mailbox().may_sleep(ends_by_next_cycle ? Mailbox::WakesFor::awaited
+                                                        : Mailbox::WakesFor::anything);
+  }
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
   void send(shard::ClientId to, ByteView frame) override;

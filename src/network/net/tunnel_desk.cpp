@@ -11,8 +11,8 @@ constexpr std::size_t max_tunnelled_calls = 16'384;
 
 }  // namespace
 
-void TunnelDesk::take(CallBatch batch) {
-  loop_.post([this, batch = std::move(batch)] {
+void TunnelDesk::receive() {
+  mailbox_.empty([this](const CallBatch& batch) {
     for (const CallBatch::Word& word : batch.words()) {
       const auto found = calls_.find(word.call);
       if (found == calls_.end()) continue;

@@ -3,19 +3,21 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 
-#include "net/call_batch.hpp"
 #include "net/client_table.hpp"
+#include "net/mailbox.hpp"
 
 namespace tw::net {
 
 /// A worker's side of the calls that come through tunnels. It makes no system call for any one of them, and
 /// keeps each certificate's holder to its ration of the thread.
-class TunnelDesk final : public BatchTaker {
+class TunnelDesk {
  public:
   TunnelDesk(EventLoop& loop, Receiver& receiver, Rations& rations)
-      : loop_(loop), receiver_(receiver), rations_(rations), retry_(loop.io()) {}
+      : mailbox_(loop), receiver_(receiver), rations_(rations), retry_(loop.io()) {}
 
-  void take(CallBatch batch) override;
+  Mailbox& mailbox() { return mailbox_; }
+  /// Serves all that the edge has left there.
+  void receive();
 
   /// As for a ClientTable.
   void send(shard::ClientId client, ByteView frame);
@@ -48,7 +50,7 @@ class TunnelDesk final : public BatchTaker {
   void put_off(shard::ClientId client, const Call& call);
   void retry();
 
-  EventLoop& loop_;
+  Mailbox mailbox_;
   Receiver& receiver_;
   Rations& rations_;
   boost::unordered_flat_map<shard::ClientId, Call> calls_;

@@ -280,6 +280,7 @@ void WorkerThread::loop() {
   while (true) {
     ask_for_priority();
     loop_.receive();
+    transport_.receive();
     if (around_.snapshots.was_resumed()) {
       // The logger's thread would not get to it.
       std::fputs("this machine has been resumed from a snapshot or migrated, so the node starts again\n",
@@ -312,7 +313,7 @@ void WorkerThread::loop() {
     // A wake-up costs more than most frames do, and costs their sender too. So frames are left to gather.
     const Duration nap = std::clamp(sleep, Duration{}, longest_nap());
     std::this_thread::sleep_for(nap);
-    loop_.sleep(sleep - nap);
+    if (transport_.may_sleep(worker_->has_no_cycle_before(flushed + sleep))) loop_.sleep(sleep - nap);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
     priority_.account(worked, woke - flushed);
   }

@@ -49,6 +49,10 @@ class Leader {
     prepare_for_input();
     admission_.on_items(client, readings, permit);
   }
+  /// The earliest monotonic time for it, or `forever` if the shard has no seats.
+  [[nodiscard]] Duration next_cycle_for_seats() const {
+    return state_.pools.by_name().empty() ? forever : cycle_.next_at(gate_.uncommitted_entries());
+  }
   void on_client_closed(ClientId client) { requests_.forget(client); }
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
   void quarantine(std::uint32_t federate, const order::Failure& failure);

@@ -78,6 +78,9 @@ class Replica {
     if (takes_part()) peers_.add_signs(signs, repeat_for);
   }
 
+  [[nodiscard]] Duration next_cycle_for_seats() const {
+    return leader_ ? leader_->next_cycle_for_seats() : forever;
+  }
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, order::Failure failure, std::optional<order::BarDate> date = {});
   [[nodiscard]] bool has_joined() const;

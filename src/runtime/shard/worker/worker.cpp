@@ -270,6 +270,13 @@ Duration Worker::poll() {
   return sleep;
 }
 
+bool Worker::has_no_cycle_before(Duration time) const {
+  constexpr Duration rounding = std::chrono::microseconds{200};
+  Duration next = forever;
+  for (const auto& [shard, replica] : replicas_) next = std::min(next, replica->next_cycle_for_seats());
+  return next != forever && time - rounding <= next;
+}
+
 void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) {
   replicas_.at(shard)->set_lag(federate, lag);
 }

@@ -55,6 +55,8 @@ class Worker {
 
   /// Does a millisecond or so of work at most, and returns how long the thread may sleep.
   Duration poll();
+  /// Whether it leads shards with seats, and none of them begins a cycle much before that monotonic time.
+  [[nodiscard]] bool has_no_cycle_before(Duration time) const;
 
   /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
