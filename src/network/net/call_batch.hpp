@@ -108,10 +108,15 @@ class CallBatch {
 class OpenBatches {
  public:
   CallBatch& to(BatchTaker* taker) { return batches_[taker]; }
-  void hand_over() {
+  /// Returns whether there was anything.
+  bool hand_over() {
+    bool any = false;
     for (auto& [taker, batch] : batches_) {
-      if (!batch.words().empty()) taker->take(batch.take_all());
+      if (batch.words().empty()) continue;
+      taker->take(batch.take_all());
+      any = true;
     }
+    return any;
   }
 
  private:

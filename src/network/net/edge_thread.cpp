@@ -6,7 +6,7 @@
 #include "base/random.hpp"
 #include "courier/gathering.hpp"
 #include "os/governed_priority.hpp"
-#include "protocol/client_frames.hpp"
+#include "protocol/seat_frames.hpp"
 
 namespace tw::net {
 namespace {
@@ -18,6 +18,8 @@ constexpr int edge_buffer_bytes = 8 << 20;
 constexpr int most_reads_in_turn = 32;
 /// Past this, a holder's packets are dropped unread, and its clients send them again.
 constexpr std::size_t max_unhandled_bytes = std::size_t{32} << 20U;
+
+constexpr const char* does_not_read = "it does not read what it is sent";
 
 constexpr Duration longest_deadline = 1min;
 constexpr Duration unawaited_within = 50ms;
@@ -31,17 +33,35 @@ constexpr Duration silence_at_finish = 300ms;
 constexpr std::uint8_t await_takeover_kind =
     boost::mp11::mp_find<protocol::Request, protocol::AwaitTakeover>::value;
 constexpr std::uint8_t status_kind = boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value;
-constexpr std::uint8_t receipt_kind = boost::mp11::mp_find<protocol::Reply, protocol::Saved>::value;
+
+/// Each of a courier's lanes may hold part of one request, and a client's lines together get as much.
+constexpr std::size_t most_unread_requests = 8;
+
+constexpr unsigned call_slot_bits = 26;
+constexpr unsigned call_serial_bits = 34;
+constexpr std::uint32_t no_call_slot = (1U << call_slot_bits) - 1;
+
+std::uint32_t slot_of_call(shard::ClientId id) { return id & no_call_slot; }
 
 /// The first byte of a tunnel's id names its thread, and the next two its slot. The rest are random.
 std::uint16_t slot_in(std::uint64_t id) { return id >> 8U; }
 
 }  // namespace
 
+void EdgeThread::Client::fetch_for_tick() const {
+  constexpr std::size_t before_tunnel = 128;
+  prefetch<(before_tunnel + Tunnel::tick_bytes) / cache_line_bytes + 2>(this);
+}
+
+EdgeThread::Call* EdgeThread::Client::call(std::uint32_t number) const {
+  if (last_ticked != nullptr && last_ticked->number == number) return last_ticked;
+  const auto found = calls.find(number);
+  return found == calls.end() ? nullptr : found->second.get();
+}
+
 EdgeThread::EdgeThread(const Station& station, std::size_t number, bool realtime, EdgeThread* next)
     : station_(station),
       number_(number),
-      last_call_(tunnelled | number_ << 55U),
       turns_([this] { return turn(); }, next != nullptr ? &next->turns_ : nullptr),
       thread_([this, realtime] { run(realtime); }) {}
 
@@ -64,10 +84,6 @@ void EdgeThread::answer(Stream stream, Destinations destinations, std::shared_pt
               share = std::move(share)]() mutable {
     admit(std::move(stream), std::move(destinations), std::move(share));
   });
-}
-
-void EdgeThread::take(CallBatch batch) {
-  loop_.post([this, batch = std::move(batch)] { on_worker_words(batch); });
 }
 
 void EdgeThread::begin_to_finish() {
@@ -112,14 +128,18 @@ void EdgeThread::run(bool realtime) {
 void EdgeThread::wait_for_work(Duration most) {
   if (socket_.is_open() && !std::exchange(awaits_datagram_, true))
     socket_.async_wait(Udp::socket::wait_read, [this](ErrorCode /*error*/) { awaits_datagram_ = false; });
-  loop_.sleep(most);
+  if (mailbox_.may_sleep(Mailbox::WakesFor::anything)) loop_.sleep(most);
 }
 
 bool EdgeThread::has_delivered_all(Duration now) const {
-  return std::ranges::all_of(clients_, [&](const auto& each) {
-    const Courier& courier = each.second.tunnel.courier();
-    return (courier.held() == 0 && each.second.receipts.empty()) ||
-           courier.unanswered_since() < now - silence_at_finish;
+  const auto is_done = [&](const auto& carrier) {
+    return carrier.held() == 0 || carrier.unanswered_since() < now - silence_at_finish;
+  };
+  return std::ranges::all_of(clients_, [&](const auto& client) {
+    return is_done(client.second.tunnel.courier()) &&
+           std::ranges::all_of(client.second.calls, [&](const auto& call) {
+             return !call.second->line || is_done(*call.second->line);
+           });
   });
 }
 
@@ -128,19 +148,19 @@ SharedTurns::Outcome EdgeThread::turn() {
   const Duration now = monotonic();
   const bool more = read_datagrams(now);
   const Duration ping_due = ask_pings(now);
-  for_workers_.hand_over();
+  bool was_busy = for_workers_.hand_over();
 
+  mailbox_.empty([&](const CallBatch& batch) { on_worker_words(batch, now); });
   timetable_.ring_due(now, [this](Client& client) { stir(client); });
-  const bool expects_more = !stirred_.empty() && gathering_for(clients_.size()) > Duration{};
-  for (std::size_t next = 1; next <= stirred_.size(); ++next) {
-    if (next < stirred_.size()) prefetch_all(stirred_[next]);
-    pump(*stirred_[next - 1], now);
-  }
-  stirred_.clear();
+  calls_.ring_due(now, [this](Call& call) { stir(call); });
+  was_busy = was_busy || !stirred_.empty() || !stirred_lines_.empty();
+  pump_lines(now);
+  pump_clients(now);
   writer_.send(socket_.native_handle());
   loop_.flush();
   for_workers_.hand_over();
-  return {expects_more, more ? now : std::min(ping_due, timetable_.earliest())};
+  return {was_busy && gathering_for(clients_.size()) > Duration{},
+          more ? now : std::min({ping_due, timetable_.earliest(), calls_.earliest()})};
 }
 
 void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share) {
@@ -153,16 +173,19 @@ void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr
   timetable_.add(&client);
   if (peer != nullptr) {
     client.peer = stream.session->peer();
+    client.lapsed = &client.peer->lapsed;
     client.holder = peer->label();
   }
-  client.unhandled = share->unhandled;
+  client.unhandled = share->unhandled.get();
   client.destinations = std::move(destinations);
   client.share = std::move(share);
   client.largest_datagram = largest_datagram_beside(stream.socket);
   stream.reader.set_limit(Tunnel::max_stream_packet_bytes);
   const auto on_packet = [this, &client](ByteView packet) {
-    receive(client, [&](const Tunnel::Deliver& deliver) {
-      client.tunnel.on_stream_packet(packet, monotonic(), deliver);
+    receive(client, [&] {
+      client.tunnel.on_stream_packet(packet, monotonic(), [this, &client](CallHead head, ByteView body) {
+        on_client_word(client, head, body);
+      });
       stir(client);
     });
   };
@@ -186,14 +209,19 @@ EdgeThread::Client* EdgeThread::addressee_of(ByteView datagram) const {
 
 bool EdgeThread::read_datagrams(Duration now) {
   if (!socket_.is_open()) return false;
-  const DatagramReader::OnDatagram take_in = [this, now, is_first = true](std::span<std::uint8_t> datagram,
-                                                                          const Udp::endpoint& from) mutable {
-    if (std::exchange(is_first, false)) {
-      prefetch_all(addressee_of(datagram));
-      prefetch_all(addressee_of(reader_.ahead(1)));
+  // Hundreds of other clients have been served since each one's last packet, so nothing of it is in the
+  // cache.
+  const DatagramReader::OnDatagram take_in = [this, now](std::span<std::uint8_t> datagram,
+                                                         const Udp::endpoint& from) {
+    if (const Client* const far = addressee_of(reader_.ahead(3))) far->fetch_for_tick();
+    if (const Client* const near = addressee_of(reader_.ahead(2))) {
+      prefetch_all(near->last_ticked);
+      prefetch(near->lapsed);
+      prefetch(near->unhandled);
     }
-    if (const Client* const later = addressee_of(reader_.ahead(2))) prefetch_all(later);
-    if (const Client* const next = addressee_of(reader_.ahead(1))) next->elsewhere.fetch();
+    if (const Client* const next = addressee_of(reader_.ahead(1));
+        next != nullptr && next->last_ticked != nullptr)
+      next->last_ticked->line->fetch_ahead();
     on_datagram(datagram, from, now);
   };
   for (int reads = 0; reader_.read(socket_.native_handle(), take_in);) {
@@ -206,15 +234,20 @@ void EdgeThread::on_datagram(std::span<std::uint8_t> datagram, const Udp::endpoi
   Client* const found = addressee_of(datagram);
   if (found == nullptr || found->id != Tunnel::id_in(datagram)) return;
   Client& client = *found;
-  receive(client, [&](const Tunnel::Deliver& deliver) {
-    const Tunnel::Arrival arrival = client.tunnel.on_datagram(datagram, now, deliver);
+  receive(client, [&] {
+    if (Tunnel::is_tick(datagram)) {
+      const std::optional<Tunnel::Tick> tick = client.tunnel.open_tick(datagram);
+      if (!tick) return;
+      if (tick->is_newest) follow(client, from, now);
+      client.heard_at = now;
+      return on_tick(client, tick->call, tick->body, now);
+    }
+    const Tunnel::Arrival arrival = client.tunnel.on_datagram(
+        datagram, now, [this, &client](CallHead head, ByteView body) { on_client_word(client, head, body); });
     if (arrival == Tunnel::Arrival::refused) return;
+    if (arrival == Tunnel::Arrival::newest) follow(client, from, now);
     client.heard_at = now;
     stir(client);
-    if (arrival != Tunnel::Arrival::newest || client.address == from) return;
-    client.has_moved = client.address.has_value();
-    if (!client.address) client.tunnel.try_datagrams(client.largest_datagram, now);
-    client.address = from;
   });
 }
 
@@ -222,69 +255,103 @@ template <class Open>
 void EdgeThread::receive(Client& client, Open open) {
   if (client.is_ending || *client.unhandled > max_unhandled_bytes) return;
   if (client.has_lapsed()) return disconnect(client, Connection::lapsed);
-  const WorkingSet::Visit visit{client.elsewhere};
   try {
-    open([this, &client](CallHead head, ByteView body) { on_client_word(client, head, body); });
+    open();
   } catch (const DecodeError& error) {
     disconnect(client, error.what());
   }
 }
 
+void EdgeThread::follow(Client& client, const Udp::endpoint& address, Duration now) {
+  if (client.address == address) return;
+  client.has_moved = client.address.has_value();
+  if (!client.address) client.tunnel.try_datagrams(client.largest_datagram, now);
+  client.address = address;
+  stir(client);
+}
+
 void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
-  if (head.word == CallWord::open) return open_call(client, head.call, from_bytes<ShardId>(body));
-  const auto found = client.calls.find(head.call);
-  if (found == client.calls.end()) return;  // This end has closed it.
-  Call& call = found->second;
-  if (head.word == CallWord::close) return close_call(client, head.call);
-  if (head.word == CallWord::relax || head.word == CallWord::hurry) {
-    call.is_relaxed = head.word == CallWord::relax;
-    release_receipts(client);
-  } else if (head.word == CallWord::deadline) {
-    call.deadline = std::clamp(from_bytes<Duration>(body), Duration{}, longest_deadline);
-  } else if (head.word != CallWord::frame) {
-    call.shared->handed_over -= call.sent_in_pause.value_or(0);
-    call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
-  } else if (call.shares_pings && !call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
-    on_ping(call);
-  } else {
-    if (std::ranges::equal(body, SharedPing::detour())) call.shares_pings = false;
-    call.awaits_takeover = !body.empty() && body.front() == await_takeover_kind;
-    if (call.is_relaxed) client.tunnel.note_beat(loop_.round_began());
-    pass_on(call, body);
+  if (head.word == CallWord::open || head.word == CallWord::open_line)
+    return open_call(client, head, from_bytes<ShardId>(body));
+  if (head.word == CallWord::tick) return on_tick(client, head.call, body, monotonic());
+  Call* const call = client.call(head.call);
+  if (call == nullptr) return;  // This end has closed it.
+  if (head.word == CallWord::frame) return on_client_frame(*call, body);
+  if (head.word == CallWord::close) return close_call(*call);
+  if (head.word == CallWord::deadline) {
+    call->deadline = std::clamp(from_bytes<Duration>(body), Duration{}, longest_deadline);
+  } else if (head.word == CallWord::pause || head.word == CallWord::resume) {
+    call->shared->handed_over -= call->sent_in_pause.value_or(0);
+    call->sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
   }
 }
 
-void EdgeThread::open_call(Client& client, std::uint32_t number, ShardId shard) {
-  if (client.calls.contains(number)) throw DecodeError("it has opened one call twice");
+/// One that has overtaken the opening of its call is sent again.
+void EdgeThread::on_tick(Client& client, std::uint32_t number, ByteView tick, Duration now) {
+  Call* const call = client.call(number);
+  if (call == nullptr || !call->line) return;
+  client.last_ticked = call;
+  Line& line = *call->line;
+  line.receive(tick, now, [this, call](ByteView frame) { on_client_frame(*call, frame); });
+  count_held(client, call->counted_held, line.held());
+  client.unread += line.unread() - std::exchange(call->counted_unread, line.unread());
+  if (client.unread > most_unread_requests * client.max_request_bytes)
+    throw DecodeError("it has begun too many large requests at once");
+  line.due() <= now ? stir(*call) : calls_.set(slot_of_call(call->id), line.due());
+}
+
+void EdgeThread::on_client_frame(Call& call, ByteView frame) {
+  if (call.shares_pings && !call.has_pinged && std::ranges::equal(frame, SharedPing::request()))
+    return on_ping(call);
+  if (std::ranges::equal(frame, SharedPing::detour())) call.shares_pings = false;
+  call.awaits_takeover = protocol::is_of_kind(frame, await_takeover_kind);
+  const std::size_t counted = call.passed_on.add(cost_of(frame));
+  if (counted > 0) *call.client->unhandled += counted;
+  for_workers_.to(call.desk).add(call.id, CallWord::frame, frame, counted);
+}
+
+void EdgeThread::open_call(Client& client, CallHead head, ShardId shard) {
+  if (client.calls.contains(head.call)) throw DecodeError("it has opened one call twice");
   const auto refuse = [&](const std::string& reason) {
-    send(client, {number, CallWord::close}, to_bytes(reason));
+    send(client, {head.call, CallWord::close}, to_bytes(reason));
   };
   const std::optional<Destination> found = client.destinations(shard);
   if (!found) return refuse(fmt::format("the node runs no copy of shard {}", shard));
-  if (client.calls.size() >= max_calls_in_tunnel)
-    return refuse(fmt::format("this client has {} calls to the node already", max_calls_in_tunnel));
+  if (client.calls.size() >= max_calls_in_tunnel || calls_.next_slot() >= no_call_slot)
+    return refuse(fmt::format("this client has {} calls to the node already", client.calls.size()));
   const auto& [desk, permit] = *found;
-  const auto shared = std::make_shared<SharedCall>(this, shard, permit, client.holder, client.unhandled,
-                                                   client.unacknowledged);
-  const shard::ClientId id = ++last_call_;
-  client.calls.emplace(number, Call{id, desk, shared});
-  calls_[id] = {&client, number};
-  *shared->unhandled += cost_of({});
-  for_workers_.to(desk).add(id, CallWord::open, {}, 0, shared);
+  Call& call = *(client.calls[head.call] = std::make_unique<Call>());
+  call.id = id_for(calls_.add(&call));
+  call.client = &client;
+  call.desk = desk;
+  call.number = head.call;
+  call.shared = std::make_shared<SharedCall>(&mailbox_, shard, permit, client.holder, client.share->unhandled,
+                                             client.unacknowledged);
+  if (head.word == CallWord::open_line)
+    call.line.emplace(trust::Session::Side::node, client.max_request_bytes);
+  *client.unhandled += cost_of({});
+  for_workers_.to(desk).add(call.id, CallWord::open, {}, 0, call.shared);
 }
 
-void EdgeThread::close_call(Client& client, std::uint32_t number) {
-  const Call& call = client.calls.at(number);
+void EdgeThread::close_call(Call& call) {
+  Client& client = *call.client;
   *client.unhandled += cost_of({});
   for_workers_.to(call.desk).add(call.id, CallWord::close, {}, cost_of({}));
-  calls_.erase(call.id);
-  client.calls.erase(number);
+  count_held(client, call.counted_held, 0);
+  client.unread -= call.counted_unread;
+  if (client.last_ticked == &call) client.last_ticked = nullptr;
+  calls_.remove(slot_of_call(call.id));
+  client.calls.erase(std::uint32_t{call.number});
 }
 
-void EdgeThread::pass_on(Call& call, ByteView frame) {
-  const std::size_t counted = call.passed_on.add(cost_of(frame));
-  if (counted > 0) *call.shared->unhandled += counted;
-  for_workers_.to(call.desk).add(call.id, CallWord::frame, frame, counted);
+shard::ClientId EdgeThread::id_for(std::uint32_t slot) {
+  const std::uint64_t serial = ++calls_opened_ % (std::uint64_t{1} << call_serial_bits);
+  return tunnelled | (number_ << call_serial_bits | serial) << call_slot_bits | slot;
+}
+
+EdgeThread::Call* EdgeThread::call_with(shard::ClientId id) const {
+  Call* const call = calls_.owner(slot_of_call(id));
+  return call != nullptr && call->id == id ? call : nullptr;
 }
 
 void EdgeThread::on_ping(Call& call) {
@@ -293,11 +360,11 @@ void EdgeThread::on_ping(Call& call) {
   const auto [position, added] = pingers_.try_emplace({shard, operates});
   Pinger& pinger = position->second;
   if (added) {
-    pinger = {++last_call_, call.desk};
+    pinger = {id_for(no_call_slot), call.desk};
     const auto permit = std::make_shared<protocol::Permit>(protocol::Permit{.operates = operates});
     for_workers_.to(call.desk).add(
         pinger.call, CallWord::open, {}, 0,
-        std::make_shared<SharedCall>(this, shard, permit, "", own_bytes_, own_bytes_));
+        std::make_shared<SharedCall>(&mailbox_, shard, permit, "", own_bytes_, own_bytes_));
   }
   call.has_pinged = true;
   pinger.ping.add(call.id);
@@ -316,67 +383,62 @@ Duration EdgeThread::ask_pings(Duration now) {
   return due;
 }
 
-/// No client is removed before the turn's end.
-void EdgeThread::on_worker_words(const CallBatch& batch) {
-  constexpr std::size_t ahead = 3;
-  addressees_.clear();
-  batch.for_each([this](const CallBatch::Word& word, ByteView body) {
-    const auto found = calls_.find(word.call);
-    addressees_.emplace_back(found == calls_.end() ? nullptr : found->second.first,
-                             !body.empty() && body.front() == receipt_kind);
-  });
-  addressees_.resize(addressees_.size() + ahead);
-  const auto fetch = [this](std::size_t place) {
-    const auto [client, is_receipt] = addressees_[place];
-    if (client != nullptr) is_receipt ? client->fetch_head() : prefetch_all(client);
-  };
-  for (std::size_t place = 0; place < ahead; ++place) fetch(place);
+void EdgeThread::on_worker_words(const CallBatch& batch, Duration now) {
+  const std::span words = batch.words();
   std::size_t place = 0;
+  const auto call_after = [&](std::size_t ahead) {
+    return place + ahead < words.size() ? calls_.owner(slot_of_call(words[place + ahead].call)) : nullptr;
+  };
   batch.for_each([&](const CallBatch::Word& word, ByteView body) {
-    fetch(place + ahead);
-    if (const auto [next, is_receipt] = addressees_[++place]; next != nullptr)
-      is_receipt ? prefetch(next->receipts.data()) : next->elsewhere.fetch();
-    on_worker_word(word, body);
+    prefetch_all(call_after(4));
+    if (const Call* const near = call_after(2); near != nullptr && near->line) {
+      near->line->fetch_ahead();
+      near->client->fetch_for_tick();
+    }
+    on_worker_word(word, body, now);
+    ++place;
   });
 }
 
-void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body) {
-  const auto found = calls_.find(word.call);
-  if (found == calls_.end()) {
-    if (word.word == CallWord::frame) on_ping_answered(word.call, body);
+void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body, Duration now) {
+  Call* const call = call_with(word.call);
+  if (call == nullptr) {
+    if (word.word == CallWord::frame && slot_of_call(word.call) == no_call_slot)
+      on_ping_answered(word.call, body, now);
     return;
   }
-  const auto [client, number] = found->second;
-  Call& call = client->calls.at(number);
+  // A worker closes only a call that it has refused, so no frame is overtaken.
   if (word.word == CallWord::close) {
-    send(*client, {number, CallWord::close}, body);
-    return close_call(*client, number);
+    send(*call->client, {call->number, CallWord::close}, body);
+    return close_call(*call);
   }
-  if (call.awaits_takeover) client->tunnel.double_next_datagrams();
+  if (call->awaits_takeover) {
+    call->client->tunnel.double_next_datagrams();
+    if (call->line) call->line->double_next_ticks();
+  }
   if (!clock_.is_set()) note_time(body);
-  if (call.is_relaxed && body.front() == receipt_kind) {
-    hold_receipt(*client, number, body);
+  if (call->line && protocol::is_of_kind(body, protocol::receipt_kind)) {
+    call->line->set_receipt(protocol::saved_in(body), now + unawaited_within);
+    if (!call->is_stirred) calls_.set(slot_of_call(call->id), call->line->due());
   } else {
-    send(*client, {number}, body, arrival_for(*client, call, body));
+    send(*call, body, arrival_for(*call, body, now));
   }
-  if (call.sent_in_pause) {
-    *call.sent_in_pause += word.counted;
+  if (call->sent_in_pause) {
+    *call->sent_in_pause += word.counted;
   } else if (word.counted > 0) {
-    call.shared->handed_over -= word.counted;
+    call->shared->handed_over -= word.counted;
   }
 }
 
-void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
+void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body, Duration now) {
   const auto asked = std::ranges::find(pingers_, pinger, [](const auto& each) { return each.second.call; });
   if (asked == pingers_.end()) return;
   note_time(body);
   for (const shard::ClientId asker : asked->second.ping.answered()) {
-    const auto found = calls_.find(asker);
-    if (found == calls_.end()) continue;
-    const auto [client, number] = found->second;
-    Call& call = client->calls.at(number);
-    call.has_pinged = false;
-    send(*client, {number}, body, arrival_for(*client, call, body));
+    Call* const call = call_with(asker);
+    if (call == nullptr) continue;
+    call->has_pinged = false;
+    send(*call, body, call->deadline ? now + unawaited_within : as_soon_as_may_be);
   }
 }
 
@@ -387,63 +449,64 @@ void EdgeThread::note_time(ByteView reply) {
 }
 
 /// Hurrying a message that is late already would only add to the load that made it so.
-Duration EdgeThread::arrival_for(const Client& client, const Call& call, ByteView reply) const {
-  if (!call.is_relaxed && !(call.deadline && clock_.is_set())) return as_soon_as_may_be;
-  const Duration now = monotonic();
-  if (call.deadline && clock_.is_set() && tw::take(reply, 1).front() == protocol::messages_kind) {
-    // The client knows the time only to within a crossing, and takes the worst.
-    const Duration doubt = client.tunnel.courier().answer_time() / 2;
-    std::uint32_t count = 0;
-    for (decode(reply, count); count > 0; --count) {
-      const Duration age = clock_.at(now) + doubt - protocol::take_message(reply).tag.time;
-      if (age < *call.deadline) return now + std::min(*call.deadline - age, unawaited_within);
-    }
+Duration EdgeThread::arrival_for(const Call& call, ByteView frame, Duration now) const {
+  if (!call.line || !call.deadline || !clock_.is_set()) return as_soon_as_may_be;
+  // The client knows the time only to within a crossing, and takes the worst.
+  const Time its_time = clock_.at(now) + call.line->answer_time() / 2;
+  Duration arrive_by = forever;
+  const auto consider = [&](Tag tag) {
+    if (tag.time > its_time - *call.deadline)
+      arrive_by = std::min(arrive_by, now + std::min(tag.time - its_time, unawaited_within) + *call.deadline);
+  };
+  if (protocol::is_of_kind(frame, protocol::commands_kind)) {
+    protocol::read_commands(frame,
+                            [&](std::uint32_t /*channel*/, Tag tag, ByteView /*payload*/) { consider(tag); });
+  } else if (protocol::is_of_kind(frame, protocol::messages_kind)) {
+    protocol::view_messages(frame, [&](const protocol::MessageView& message) { consider(message.tag); });
+  } else {
+    return as_soon_as_may_be;
   }
-  return now + unawaited_within;
+  return arrive_by == forever ? forever : std::min(arrive_by, now + unawaited_within);
 }
 
-void EdgeThread::hold_receipt(Client& client, std::uint32_t call, ByteView receipt) {
-  if (client.receipts.empty()) {
-    client.receipts_due = loop_.round_began() + longest_wait_of_receipt;
-    timetable_.set(slot_in(client.id), std::min(client.due, client.receipts_due));
-  }
-  encode(client.receipts, call);
-  encode(client.receipts, static_cast<std::uint32_t>(receipt.size()));
-  append(client.receipts, receipt);
+void EdgeThread::count_held(Client& client, std::size_t& part, std::size_t bytes) {
+  const std::size_t before = client.held;
+  client.held += bytes - std::exchange(part, bytes);
+  if (client.held / Uncounted::most == before / Uncounted::most) return;
+  client.unacknowledged->store(client.held / Uncounted::most * Uncounted::most, std::memory_order_relaxed);
 }
 
-void EdgeThread::release_receipts(Client& client) {
-  for (ByteView rest = client.receipts; !rest.empty();) {
-    CallHead head;
-    decode(rest, head.call);
-    client.tunnel.send(head, protocol::take_sized(rest), client.receipts_due + unawaited_within);
-  }
-  client.receipts.clear();
-  client.receipts_due = forever;
-}
-
-void EdgeThread::count_unacknowledged(Client& client) {
-  const std::size_t rough = client.tunnel.courier().held() / Uncounted::most * Uncounted::most;
-  if (std::exchange(client.counted_unacknowledged, rough) != rough)
-    client.unacknowledged->store(rough, std::memory_order_relaxed);
-}
-
-void EdgeThread::send(Client& client, CallHead head, ByteView body, Duration arrive_by) {
-  const Courier& courier = client.tunnel.courier();
-  const bool is_on_tcp = courier.route().route() == Route::stream;
-  if (courier.held() + (is_on_tcp ? client.connection->unsent() : 0) > max_unsent_bytes)
-    return disconnect(client, "it does not read what it is sent");
-  const WorkingSet::Visit visit{client.elsewhere};
-  note_use(client.unhandled.get(), client.peer ? &client.peer->lapsed : nullptr);
-  note_items(client.receipts);
-  release_receipts(client);
-  client.tunnel.send(head, body, arrive_by);
-  count_unacknowledged(client);
+void EdgeThread::send(Client& client, CallHead head, ByteView body) {
+  const bool is_on_tcp = client.tunnel.courier().route().route() == Route::stream;
+  if (client.held + (is_on_tcp ? client.connection->unsent() : 0) > max_unsent_bytes)
+    return disconnect(client, does_not_read);
+  client.tunnel.send(head, body);
+  count_held(client, client.counted_held, client.tunnel.courier().held());
   stir(client);
+}
+
+void EdgeThread::send(Call& call, ByteView frame, Duration arrive_by) {
+  if (!call.line) return send(*call.client, {call.number}, frame);
+  if (call.client->held > max_unsent_bytes) return disconnect(*call.client, does_not_read);
+  call.line->send(frame, arrive_by);
+  count_held(*call.client, call.counted_held, call.line->held());
+  stir(call);
 }
 
 void EdgeThread::stir(Client& client) {
   if (!std::exchange(client.is_stirred, true)) stirred_.push_back(&client);
+}
+
+void EdgeThread::stir(Call& call) {
+  if (!std::exchange(call.is_stirred, true)) stirred_lines_.push_back(call.id);
+}
+
+void EdgeThread::pump_clients(Duration now) {
+  for (std::size_t next = 1; next <= stirred_.size(); ++next) {
+    if (next < stirred_.size()) prefetch_all(stirred_[next]);
+    pump(*stirred_[next - 1], now);
+  }
+  stirred_.clear();
 }
 
 void EdgeThread::pump(Client& client, Duration now) {
@@ -453,24 +516,51 @@ void EdgeThread::pump(Client& client, Duration now) {
   if (client.has_lapsed()) disconnect(client, Connection::lapsed);
   if (client.is_ending || now >= gone_at) return remove(client);
   client.is_stirred = false;
-  if (now >= std::min(client.receipts_due, client.tunnel.courier().due())) release_receipts(client);
   client.tunnel.expire(now);
   for (Bytes& out = writer_.bytes();;) {
     const std::size_t start = out.size();
     const std::optional<Route> route = client.tunnel.write(out, now);
     if (!route) break;
-    if (route == Route::datagram && client.address) {
-      writer_.address(*client.address);
-      if (writer_.is_full()) writer_.send(socket_.native_handle());
+    if (route == Route::datagram) {
+      address_datagram(client, start);
       continue;
     }
-    if (route == Route::stream && !client.lost_connection)
-      client.connection->send(ByteView{out}.subspan(start));
+    if (!client.lost_connection) client.connection->send(ByteView{out}.subspan(start));
     out.resize(start);
   }
-  count_unacknowledged(client);
-  client.due = std::min({client.tunnel.courier().due(), client.receipts_due, gone_at});
-  timetable_.set(slot_in(client.id), client.due);
+  count_held(client, client.counted_held, client.tunnel.courier().held());
+  timetable_.set(slot_in(client.id), std::min(client.tunnel.courier().due(), gone_at));
+}
+
+void EdgeThread::pump_lines(Duration now) {
+  for (const shard::ClientId id : stirred_lines_) {
+    if (Call* const call = call_with(id)) pump(*call, now);
+  }
+  stirred_lines_.clear();
+}
+
+void EdgeThread::pump(Call& call, Duration now) {
+  Client& client = *call.client;
+  call.is_stirred = false;
+  if (client.has_lapsed()) disconnect(client, Connection::lapsed);
+  if (client.is_ending) return;
+  for (Bytes& out = writer_.bytes();;) {
+    const std::size_t start = out.size();
+    if (!client.tunnel.write_tick(out, call.number, *call.line, now)) break;
+    address_datagram(client, start);
+  }
+  if (client.tunnel.take_news()) {
+    stir(client);
+    if (client.connection->unsent() > max_unsent_bytes) disconnect(client, does_not_read);
+  }
+  calls_.set(slot_of_call(call.id), call.line->due());
+}
+
+/// It begins at `start` in the writer's bytes.
+void EdgeThread::address_datagram(const Client& client, std::size_t start) {
+  if (!client.address) return writer_.bytes().resize(start);
+  writer_.address(*client.address);
+  if (writer_.is_full()) writer_.send(socket_.native_handle());
 }
 
 void EdgeThread::disconnect(Client& client, const std::string& reason) {
@@ -481,7 +571,7 @@ void EdgeThread::disconnect(Client& client, const std::string& reason) {
 }
 
 void EdgeThread::remove(Client& client) {
-  while (!client.calls.empty()) close_call(client, client.calls.rbegin()->first);
+  while (!client.calls.empty()) close_call(*client.calls.rbegin()->second);
   timetable_.remove(slot_in(client.id));
   client.connection->close();
   clients_.erase(std::uint64_t{client.id});

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <thread>
 #include <unordered_map>
 
-#include "base/working_set.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/timetable.hpp"
 #include "net/connection.hpp"
+#include "net/mailbox.hpp"
 #include "net/shared_ping.hpp"
 #include "net/shared_turns.hpp"
 #include "net/station.hpp"
@@ -30,68 +29,76 @@ struct HolderShare {
 
 /// Serves some of a node's tunnels. In each turn it reads all their datagrams, hands each worker one batch,
 /// and writes to those that have something due. A tunnel with nothing to do costs it nothing.
-class EdgeThread final : public BatchTaker {
+class EdgeThread {
  public:
   static constexpr std::size_t max_calls_in_tunnel = 4096;
 
   /// It may take the turns of `next`, until it has been joined.
   EdgeThread(const Station& station, std::size_t number, bool realtime, EdgeThread* next);
-  ~EdgeThread() override;
+  ~EdgeThread();
   EdgeThread(const EdgeThread&) = delete;
   EdgeThread& operator=(const EdgeThread&) = delete;
 
   // Any thread may call these.
   void listen_on(Udp::socket socket);
   void answer(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share);
-  void take(CallBatch batch) override;
   [[nodiscard]] std::size_t tunnels() const { return tunnels_; }
   void begin_to_finish();
   void join();
 
  private:
+  struct Client;
+
   struct Call {
     shard::ClientId id = 0;
+    Client* client = nullptr;
     BatchTaker* desk = nullptr;
-    std::shared_ptr<SharedCall> shared;
-    Uncounted passed_on;
-    std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
-    std::optional<Duration> deadline;
-    bool is_relaxed = false;
+    std::uint32_t number = 0;
+    bool is_stirred = false;
     bool shares_pings = true;
     bool awaits_takeover = false;
     bool has_pinged = false;  // And has no answer yet.
+    Uncounted passed_on;
+    std::size_t counted_held = 0;  // Of its line, in its client's `held`.
+    std::size_t counted_unread = 0;
+    std::optional<Duration> deadline;
+    std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
+    std::shared_ptr<SharedCall> shared;
+    std::optional<Line> line;
   };
-  using Calls = boost::container::small_flat_map<std::uint32_t, Call, 3>;
 
-  /// Most of what a packet needs is in here, to be fetched at once.
+  /// A tick needs nothing of it past the start of its tunnel.
   struct Client {
-    Client(const TunnelOffer& offer, std::size_t max_request_bytes, std::size_t buffer_bytes)
-        : id(offer.id), tunnel(offer, trust::Session::Side::node, max_request_bytes, buffer_bytes) {}
+    Client(const TunnelOffer& offer, std::size_t most_in_request, std::size_t buffer_bytes)
+        : id(offer.id),
+          max_request_bytes(most_in_request),
+          tunnel(offer, trust::Session::Side::node, most_in_request, buffer_bytes) {}
 
     [[nodiscard]] bool has_lapsed() const {
-      return peer != nullptr && peer->lapsed.load(std::memory_order_relaxed);
+      return lapsed != nullptr && lapsed->load(std::memory_order_relaxed);
     }
-
-    /// All but the tunnel, which is enough to hold a receipt.
-    void fetch_head() const { prefetch<(sizeof(Client) - sizeof(Tunnel)) / cache_line_bytes>(this); }
+    void fetch_for_tick() const;
+    /// Null if there is none.
+    [[nodiscard]] Call* call(std::uint32_t number) const;
 
     std::uint64_t id;
-    WorkingSet elsewhere;
-    std::shared_ptr<const trust::Peer> peer;
-    SharedCount unhandled;
-    SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();
-    std::size_t counted_unacknowledged = 0;
-    std::optional<Udp::endpoint> address;
-    Bytes receipts;  // Those that wait for a packet that goes anyway, each after its call and its size.
-    Duration receipts_due = forever;
+    Call* last_ticked = nullptr;                    // Most clients have one busy line at a time.
+    const std::atomic<bool>* lapsed = nullptr;      // Its peer's.
+    std::atomic<std::size_t>* unhandled = nullptr;  // Its share's.
+    std::size_t held = 0;                           // Not yet acknowledged, on its courier and its lines.
+    std::size_t unread = 0;                         // Its lines' parts of frames.
+    std::size_t max_request_bytes;
     Duration heard_at{};
-    Duration due = forever;
+    std::optional<Udp::endpoint> address;
     bool has_moved = false;
     bool lost_connection = false;
     bool is_stirred = false;
     bool is_ending = false;
-    Calls calls;
     Tunnel tunnel;
+    boost::container::flat_map<std::uint32_t, std::unique_ptr<Call>> calls;
+    std::size_t counted_held = 0;                                               // Of its courier.
+    SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();  // `held`, roughly.
+    std::shared_ptr<const trust::Peer> peer;
     std::shared_ptr<Connection> connection;
     std::string holder;
     Destinations destinations;
@@ -120,25 +127,35 @@ class EdgeThread final : public BatchTaker {
   /// `open` gives the packet to the client's tunnel.
   template <class Open>
   void receive(Client& client, Open open);
+  void follow(Client& client, const Udp::endpoint& address, Duration now);
   void on_client_word(Client& client, CallHead head, ByteView body);
-  void open_call(Client& client, std::uint32_t number, ShardId shard);
-  void close_call(Client& client, std::uint32_t number);
-  void pass_on(Call& call, ByteView frame);
+  void on_tick(Client& client, std::uint32_t number, ByteView tick, Duration now);
+  void on_client_frame(Call& call, ByteView frame);
+  void open_call(Client& client, CallHead head, ShardId shard);
+  void close_call(Call& call);
+  /// Null if it has been closed.
+  [[nodiscard]] Call* call_with(shard::ClientId id) const;
+  shard::ClientId id_for(std::uint32_t slot);
   void on_ping(Call& call);
   Duration ask_pings(Duration now);
-  void on_worker_words(const CallBatch& batch);
-  void on_worker_word(const CallBatch::Word& word, ByteView body);
-  void on_ping_answered(shard::ClientId pinger, ByteView body);
-  void hold_receipt(Client& client, std::uint32_t call, ByteView receipt);
-  static void release_receipts(Client& client);
-  static void count_unacknowledged(Client& client);
-  void send(Client& client, CallHead head, ByteView body, Duration arrive_by = as_soon_as_may_be);
-  [[nodiscard]] Duration arrival_for(const Client& client, const Call& call, ByteView reply) const;
+  void on_worker_words(const CallBatch& batch, Duration now);
+  void on_worker_word(const CallBatch::Word& word, ByteView body, Duration now);
+  void on_ping_answered(shard::ClientId pinger, ByteView body, Duration now);
+  /// `part` is what has been counted so far of something that now holds that many bytes for the client.
+  void count_held(Client& client, std::size_t& part, std::size_t bytes);
+  void send(Client& client, CallHead head, ByteView body);
+  void send(Call& call, ByteView frame, Duration arrive_by);
+  [[nodiscard]] Duration arrival_for(const Call& call, ByteView frame, Duration now) const;
   void note_time(ByteView reply);
 
   /// It is looked at before the turn ends.
   void stir(Client& client);
+  void stir(Call& call);
+  void pump_clients(Duration now);
   void pump(Client& client, Duration now);
+  void pump_lines(Duration now);
+  void pump(Call& call, Duration now);
+  void address_datagram(const Client& client, std::size_t start);
   void disconnect(Client& client, const std::string& reason);
   void remove(Client& client);
 
@@ -154,12 +171,11 @@ class EdgeThread final : public BatchTaker {
   std::atomic<std::size_t> tunnels_ = 0;
   std::unordered_map<std::uint64_t, Client> clients_;
   std::vector<Client*> stirred_;
-  std::vector<std::pair<const Client*, bool>>
-      addressees_;  // Of a batch's words, and whether each is a receipt.
   Timetable<Client> timetable_;
-  shard::ClientId last_call_;
-  boost::unordered_flat_map<shard::ClientId, std::pair<Client*, std::uint32_t>>
-      calls_;  // With their numbers.
+  Timetable<Call> calls_;  // A call's id holds its slot.
+  std::uint64_t calls_opened_ = 0;
+  std::vector<shard::ClientId> stirred_lines_;
+  Mailbox mailbox_{loop_};
   std::map<std::pair<ShardId, bool>, Pinger> pingers_;
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;
