@@ -58,10 +58,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
     while (inbound_.size() <= chunk->lane) inbound_.emplace_back(max_frame_bytes_);
     InboundLane& lane = inbound_[chunk->lane];
     note_use(&lane);
-    while (const std::optional<ByteView> frame = lane.next_in(*chunk)) deliver(*frame);
-    if (chunk->bytes.empty()) continue;
-    lane.add(chunk->offset, chunk->bytes);
-    while (const std::optional<ByteView> frame = lane.next()) deliver(*frame);
+    lane.take(*chunk, deliver);
   }
 }
 

@@ -12,7 +12,6 @@
 
 namespace tw::net {
 
-inline constexpr Duration as_soon_as_may_be = Duration::min();
 /// For a frame that nobody waits for. It is enough to meet what goes back a hundred times a second.
 inline constexpr Duration wait_of_relaxed_ack = std::chrono::milliseconds{12};
 

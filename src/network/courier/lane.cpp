@@ -78,10 +78,10 @@ std::optional<Range> OutboundLane::unsettled(Range range) const {
 
 std::optional<ByteView> InboundLane::next_in(Chunk& chunk) {
   if (chunk.offset > end_ || is_in_mid_frame() || !early_.empty()) return std::nullopt;
-  chunk.offset += take(chunk.bytes, std::min(chunk.bytes.size(), end_ - chunk.offset)).size();
+  chunk.offset += tw::take(chunk.bytes, std::min(chunk.bytes.size(), end_ - chunk.offset)).size();
   ByteView rest = chunk.bytes;
   if (rest.size() < framing::frame_prefix_bytes) return std::nullopt;
-  const auto size = from_bytes<std::uint32_t>(take(rest, framing::frame_prefix_bytes));
+  const auto size = from_bytes<std::uint32_t>(tw::take(rest, framing::frame_prefix_bytes));
   if (size > std::min(rest.size(), max_frame_bytes_)) return std::nullopt;
   chunk.offset = delivered_ = end_ += framing::frame_prefix_bytes + size;
   chunk.bytes = rest.subspan(size);
@@ -106,7 +106,7 @@ std::optional<ByteView> InboundLane::next() {
 void InboundLane::extend(std::uint64_t offset, ByteView bytes) {
   for (bytes = bytes.subspan(std::min(bytes.size(), end_ - offset)); !bytes.empty();) {
     const std::span<std::uint8_t> space = reader_.space();
-    const ByteView piece = take(bytes, std::min(space.size(), bytes.size()));
+    const ByteView piece = tw::take(bytes, std::min(space.size(), bytes.size()));
     std::memcpy(space.data(), piece.data(), piece.size());
     reader_.filled(piece.size());
     end_ += piece.size();
@@ -120,7 +120,7 @@ void InboundLane::keep(std::uint64_t offset, ByteView bytes) {
     const bool joins = before != early_.end() && before->first + before->second.size() >= offset;
     auto& [begin, run] = joins ? *before : *early_.try_emplace(after, offset);
     const ByteView piece =
-        take(bytes, after == early_.end() ? bytes.size() : std::min(bytes.size(), after->first - offset));
+        tw::take(bytes, after == early_.end() ? bytes.size() : std::min(bytes.size(), after->first - offset));
     append(run, piece.subspan(std::min(piece.size(), begin + run.size() - offset)));
     offset += piece.size();
   }

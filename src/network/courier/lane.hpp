@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "base/prefetch.hpp"
 #include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "framing/frame.hpp"
@@ -30,6 +31,7 @@ class OutboundLane {
   [[nodiscard]] std::uint64_t unsent() const { return end_ - sent_; }
   [[nodiscard]] std::uint64_t outstanding() const { return sent_ - acknowledged_.first_missing(); }
   [[nodiscard]] std::uint64_t held() const { return unsent() + outstanding(); }
+  void fetch_ahead() const { prefetch<4>(heads_.begin()); }
 
  private:
   struct Body {
@@ -52,16 +54,40 @@ class InboundLane {
   explicit InboundLane(std::size_t max_frame_bytes)
       : max_frame_bytes_(max_frame_bytes), reader_(max_frame_bytes) {}
 
-  /// Takes from the front of `chunk` what has come before, and the next frame if it is there whole. `add` is
-  /// for the rest.
-  std::optional<ByteView> next_in(Chunk& chunk);
-  /// Throws DecodeError for a chunk that is too far ahead. Views from `next` end here.
-  void add(std::uint64_t offset, ByteView bytes);
-  /// The next whole frame. Throws DecodeError for one that is over the limit.
-  std::optional<ByteView> next();
+  /// Delivers the frames that it completes. Throws DecodeError for a chunk that is too far ahead, or a frame
+  /// that is over the limit.
+  template <class Deliver>
+  void take(Chunk chunk, const Deliver& deliver) {
+    while (const std::optional<ByteView> frame = next_in(chunk)) deliver(*frame);
+    if (chunk.bytes.empty()) return;
+    add(chunk.offset, chunk.bytes);
+    while (const std::optional<ByteView> frame = next()) deliver(*frame);
+  }
+
+  /// All bytes before this have come.
+  [[nodiscard]] std::uint64_t received() const { return end_; }
+  [[nodiscard]] bool has_gap() const { return !early_.empty(); }
+  /// The first ranges that have come beyond a gap, as many as `ranges` has room for.
+  void list_early(auto& ranges) const {
+    for (const auto& [begin, run] : early_) {
+      if (ranges.empty() || ranges.back().end < begin) {
+        if (ranges.size() == ranges.capacity()) return;
+        ranges.push_back({begin, begin});
+      }
+      ranges.back().end += run.size();
+    }
+  }
+  /// No more bytes than this wait for the rest of their frame, or for a gap to be filled.
+  [[nodiscard]] std::uint64_t unread() const {
+    return (early_.empty() ? end_ : early_.rbegin()->first + early_.rbegin()->second.size()) - delivered_;
+  }
   [[nodiscard]] bool is_in_mid_frame() const { return delivered_ < end_; }
 
  private:
+  /// Takes from the front of `chunk` what has come before, and the next frame if it is there whole.
+  std::optional<ByteView> next_in(Chunk& chunk);
+  void add(std::uint64_t offset, ByteView bytes);
+  std::optional<ByteView> next();
   void extend(std::uint64_t offset, ByteView bytes);
   void keep(std::uint64_t offset, ByteView bytes);
 

@@ -19,12 +19,6 @@ constexpr Lane padding = 0xff;
 constexpr std::uint64_t greatest_number = std::uint64_t{1} << 62U;
 constexpr std::uint64_t longest_delay_us = 60'000'000;
 
-std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what) {
-  const std::uint64_t value = take_varint(in);
-  if (value > most) throw DecodeError(std::string{"a packet has an impossible "} + what);
-  return value;
-}
-
 void pack(Bytes& out, const Acknowledgement& ack) {
   for (const Duration wait : {ack.delay, ack.unread})
     append_varint(out,
@@ -51,6 +45,12 @@ void unpack(ByteView& in, Acknowledgement& ack) {
 }
 
 }  // namespace
+
+std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what) {
+  const std::uint64_t value = take_varint(in);
+  if (value > most) throw DecodeError(std::string{"a packet has an impossible "} + what);
+  return value;
+}
 
 void pack(Bytes& out, const PacketHead& head) {
   encode(out, head.number);

@@ -21,6 +21,8 @@ inline constexpr std::size_t max_ack_ranges = 32;
 inline constexpr std::size_t small_packet_bytes = 1200;
 inline constexpr std::size_t max_chunk_head_bytes = 13;
 
+inline constexpr Duration as_soon_as_may_be = Duration::min();
+
 /// A packet travels as a datagram, or where those do not get through, as a frame on the TCP connection.
 enum class Route : std::uint8_t { datagram, stream };
 
@@ -71,6 +73,7 @@ void pack_chunk_head(Bytes& out, Lane lane, std::uint64_t offset, std::uint16_t 
 void pad(Bytes& out, std::size_t size);
 
 /// These take from the front of `packet`, and throw DecodeError.
+std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what);
 PacketHead unpack_head(ByteView& packet);
 std::optional<Chunk> unpack_chunk(ByteView& packet);
 

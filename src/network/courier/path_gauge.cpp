@@ -8,9 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration first_answer_time = 10ms;
-constexpr Duration least_margin = 1ms;
-
 constexpr std::size_t least_window = std::size_t{32} << 10U;
 /// Large enough that 5% of scattered loss seldom passes for a tenth.
 constexpr unsigned sample_packets = 256;
@@ -26,12 +23,8 @@ constexpr Duration era = 10s;
 }  // namespace
 
 void PathGauge::on_round_trip(Duration sample, Duration unread, Duration now) {
+  round_trip_.add(sample);
   if (unread <= sample) watch_queue(sample - unread, now);
-  if (!round_trip_) round_trip_ = sample;
-  // A peer that was paused says nothing about the path.
-  sample = std::min(sample, 2 * *round_trip_ + 2ms);
-  deviation_ += (std::chrono::abs(sample - *round_trip_) - deviation_) / 4;
-  *round_trip_ += (sample - *round_trip_) / 8;
 }
 
 void PathGauge::watch_queue(Duration sample, Duration now) {
@@ -42,7 +35,7 @@ void PathGauge::watch_queue(Duration sample, Duration now) {
   least_this_era_ = std::min(least_this_era_, sample);
   least_lately_ = std::min(least_lately_, sample);
   if (now < judge_queue_at_) return;
-  judge_queue_at_ = now + std::max<Duration>(5ms, round_trip_.value_or(sample));
+  judge_queue_at_ = now + std::max<Duration>(5ms, round_trip_.usual());
   const Duration queue = std::exchange(least_lately_, forever) - std::min(least_this_era_, least_last_era_);
   if (!std::exchange(lane_was_full_, false)) return;
   lane_window_ = std::clamp(lane_window_ * (queue > tolerable_queue ? 6 : 9) / 8, least_lane_window,
@@ -75,7 +68,7 @@ void PathGauge::count(Duration sent_at, bool lost, std::size_t in_flight, Durati
 }
 
 void PathGauge::on_reordered() {
-  const Duration most = std::max(least_margin, round_trip_.value_or(least_margin));
+  const Duration most = std::max<Duration>(1ms, round_trip_.usual());
   reordering_ = std::min(most, reordering_ + most / 4);
   if (losses_ > 0) --losses_;
 }
@@ -86,9 +79,5 @@ void PathGauge::set_peer_buffer(std::size_t bytes) {
 }
 
 std::size_t PathGauge::lane_window() const { return std::min(lane_window_, window_ * 3 / 4); }
-
-Duration PathGauge::answer_time() const {
-  return round_trip_ ? *round_trip_ + std::max(least_margin, 4 * deviation_) : first_answer_time;
-}
 
 }  // namespace tw::net

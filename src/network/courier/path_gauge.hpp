@@ -1,9 +1,8 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 
-#include "tagwarden/time.hpp"
+#include "courier/round_trip.hpp"
 
 namespace tw::net {
 
@@ -26,9 +25,8 @@ class PathGauge {
   [[nodiscard]] std::size_t window() const { return window_; }
   [[nodiscard]] std::size_t lane_window() const;
   [[nodiscard]] bool is_congested() const { return congested_; }
-  /// How long an acknowledgement that is sent at once may take.
-  [[nodiscard]] Duration answer_time() const;
-  [[nodiscard]] Duration usual_answer_time() const { return round_trip_.value_or(answer_time()); }
+  [[nodiscard]] Duration answer_time() const { return round_trip_.answer_time(); }
+  [[nodiscard]] Duration usual_answer_time() const { return round_trip_.usual(); }
   /// How long a packet that another has overtaken is waited for.
   [[nodiscard]] Duration reordering() const { return reordering_; }
 
@@ -38,8 +36,7 @@ class PathGauge {
   void count(Duration sent_at, bool lost, std::size_t in_flight, Duration now);
   void watch_queue(Duration sample, Duration now);
 
-  std::optional<Duration> round_trip_;
-  Duration deviation_{};
+  RoundTrip round_trip_;
   Duration reordering_{};
 
   std::size_t most_window_ = 2048 * kibibyte;

@@ -10,13 +10,21 @@ constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord
 constexpr std::size_t tunnel_lanes = 8;
 /// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
 constexpr std::uint64_t bulk_bytes = small_packet_bytes * 3 / 2;
+/// Ticks count from here. No courier gets so far, so the two never share a key or a nonce.
+constexpr PacketNumber first_tick = PacketNumber{1} << 63U;
+/// A line that is unanswered for this long has the courier find out whether datagrams still get through.
+constexpr Duration stalled_after = std::chrono::milliseconds{250};
+/// More than a line's window. Past it the stream is stuck, and the line will repeat what is left out.
+constexpr std::uint64_t most_held_for_ticks = 256U << 10U;
 
 }  // namespace
 
 Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t max_body_bytes,
                std::size_t buffer_bytes)
     : id_(offer.id),
-      cipher_(offer.secret, side),
+      next_tick_(first_tick),
+      tick_cipher_(offer.secret, side),
+      cipher_(tick_cipher_),
       courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {
   // A vehicle meets a new path at each crossing, and the first loss would blind its whole zone.
   courier_.expect_loss();
@@ -52,7 +60,7 @@ Tunnel::Arrival Tunnel::on_datagram(std::span<std::uint8_t> datagram, Duration n
   if (datagram.size() < id_bytes + sizeof(PacketNumber) || id_in(datagram) != id_) return Arrival::refused;
   datagram = datagram.subspan(id_bytes);
   const auto number = from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber)));
-  if (!courier_.is_fresh(number)) return Arrival::refused;
+  if (number >= first_tick || !courier_.is_fresh(number)) return Arrival::refused;
   const std::optional<ByteView> packet = cipher_.open(datagram);
   if (!packet) return Arrival::refused;
   receive(*packet, Route::datagram, now, deliver);
@@ -101,6 +109,7 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   const std::size_t start = out.size();
   encode(out, id_);
   const std::optional<Route> route = courier_.write(out, now);
+  is_on_stream_ = courier_.route().route() == Route::stream;
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
@@ -116,6 +125,50 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
     out.erase(id, id + id_bytes);
   }
   return route;
+}
+
+bool Tunnel::is_tick(ByteView datagram) {
+  return datagram.size() >= id_bytes + sizeof(PacketNumber) &&
+         from_bytes<PacketNumber>(datagram.subspan(id_bytes, sizeof(PacketNumber))) >= first_tick;
+}
+
+std::optional<Tunnel::Tick> Tunnel::open_tick(std::span<std::uint8_t> datagram) {
+  if (!is_tick(datagram) || id_in(datagram) != id_) return std::nullopt;
+  datagram = datagram.subspan(id_bytes);
+  const auto number = from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber)));
+  if (!ticks_.is_fresh(number)) return std::nullopt;
+  const std::optional<ByteView> packet = tick_cipher_.open(datagram);
+  Tick tick;
+  if (!packet || packet->size() < sizeof number + sizeof tick.call) return std::nullopt;
+  tick.body = packet->subspan(sizeof number);
+  decode(tick.body, tick.call);
+  tick.is_newest = ticks_.add(number);
+  return tick;
+}
+
+bool Tunnel::write_tick(Bytes& out, std::uint32_t call, Line& line, Duration now) {
+  if (now < line.due()) return false;
+  struct Head {
+    std::uint64_t id;
+    PacketNumber number;
+    std::uint32_t call;
+  };
+  const std::size_t start = out.size();
+  encode(out, Head{id_, next_tick_, call});
+  const std::size_t body = out.size();
+  if (!line.write(out, now)) {
+    out.resize(start);
+    return false;
+  }
+  ++next_tick_;
+  if (is_on_stream_ ? courier_.held() < most_held_for_ticks
+                    : line.unanswered_since() < now - stalled_after && courier_.held() == 0) {
+    send({call, CallWord::tick}, ByteView{out}.subspan(body));
+    has_news_ = true;
+  }
+  grow(out, trust::PacketCipher::tag_bytes);
+  tick_cipher_.seal(std::span{out}.subspan(start + id_bytes));
+  return true;
 }
 
 }  // namespace tw::net

@@ -1,10 +1,12 @@
 #pragma once
 
 // A tunnel carries all of one client's calls to the shards of one node. TCP and TLS set it up and give it a
-// secret. A Courier then carries the frames, in datagrams where those get through. docs/formats.md has the
-// layout.
+// secret. A Courier then carries the frames, in datagrams where those get through. A call with a steady beat
+// has a Line of its own instead. docs/formats.md has the layout.
 
 #include "courier/courier.hpp"
+#include "courier/line.hpp"
+#include "courier/replay_window.hpp"
 #include "trust/packet_cipher.hpp"
 
 namespace tw::net {
@@ -22,7 +24,9 @@ enum class CallWord : std::uint8_t {
   close,  // From the node, it comes with the reason as text.
   pause,  // What the client is sent from now on counts as unread.
   resume,
-  relax,  // Nobody is waiting for the receipts, so each may wait for a packet that goes anyway.
+  open_line,  // Like `open`, for a call whose frames all go on a Line.
+  tick,       // With one of that line's ticks, where datagrams may not get through.
+  relax,      // Nobody is waiting for the receipts, so each may wait for a packet that goes anyway.
   hurry,
   deadline,  // With a Duration: each message is of use for that long after its tag.
 };
@@ -48,6 +52,14 @@ class Tunnel {
     newest,  // So it shows where the other end is now.
   };
 
+  struct Tick {
+    std::uint32_t call = 0;
+    ByteView body;           // For its line.
+    bool is_newest = false;  // So it shows where the other end is now.
+  };
+  /// A tick touches only so much of the start of a tunnel, while datagrams get through.
+  static constexpr std::size_t tick_bytes = 40 + sizeof(trust::PacketCipher);
+
   Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t max_body_bytes,
          std::size_t buffer_bytes);
 
@@ -72,12 +84,26 @@ class Tunnel {
   std::optional<Route> write(Bytes& out, Duration now);
   [[nodiscard]] const Courier& courier() const { return courier_; }
 
+  /// Such a datagram is for `open_tick`, and not for `on_datagram`.
+  static bool is_tick(ByteView datagram);
+  /// Gives nothing, and changes nothing, for one that is forged, damaged or replayed.
+  std::optional<Tick> open_tick(std::span<std::uint8_t> datagram);
+  /// Appends the line's next tick as a sealed datagram, if there is one. Where that may not get through, the
+  /// courier gets a copy, and `take_news` then says that `write` has something to give.
+  bool write_tick(Bytes& out, std::uint32_t call, Line& line, Duration now);
+  bool take_news() { return std::exchange(has_news_, false); }
+
  private:
   static constexpr unsigned datagrams_of_takeover = 12;
 
   void receive(ByteView packet, Route route, Duration now, const Deliver& deliver);
 
   std::uint64_t id_;
+  PacketNumber next_tick_;
+  ReplayWindow ticks_;
+  bool is_on_stream_ = true;  // As the courier says.
+  bool has_news_ = false;
+  trust::PacketCipher tick_cipher_;
   trust::PacketCipher cipher_;
   Courier courier_;
   PacketNumber newest_ = 0;
