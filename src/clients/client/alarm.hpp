@@ -13,6 +13,7 @@ namespace tw::client {
 using Instant = std::chrono::steady_clock::time_point;
 
 inline Instant steady_now() { return std::chrono::steady_clock::now(); }
+inline Duration steady_time() { return steady_now().time_since_epoch(); }
 
 /// The moment `wait` from now, without overflow.
 inline Instant instant_in(Duration wait) { return Instant{later_by(steady_now().time_since_epoch(), wait)}; }

@@ -17,12 +17,14 @@ constexpr Duration after_temporary_refusal = 100ms;
 constexpr Duration silence_promised = 100ms;
 constexpr Duration between_promises = 40ms;
 constexpr Duration between_reviews = 250ms;
+/// Sooner than a review or the link's own ping, so that both go with a tick's readings.
+constexpr Duration between_reports = 220ms;
+/// A vehicle stands until its zone has it in its picture, and that is no fault for so long.
+constexpr Duration time_to_get_under_way = 1s;
 /// Behind a line that has been silent for longer, readings would come too late to be of use. They wait in the
 /// core instead, where the stale ones are dropped.
 constexpr Duration longest_silence = 200ms;
 constexpr std::size_t most_unread_bytes = std::size_t{4} << 20U;
-
-Duration steady_time() { return steady_now().time_since_epoch(); }
 
 std::exception_ptr error_of(const std::string& cause) { return std::make_exception_ptr(ClientError(cause)); }
 
@@ -32,6 +34,7 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string
     : thread_(hub->thread()),
       terms_(terms),
       core_(terms.options.window_bytes),
+      tally_(terms.options.schedule),
       origin_(hub->topology().origin),
       hub_(std::move(hub)),
       pool_(std::move(pool)),
@@ -116,6 +119,7 @@ void HeldSeat::wait(std::unique_lock<std::mutex>& lock, const std::function<bool
 void HeldSeat::begin(std::span<const Tag> promised) {
   std::unique_lock lock = enter();
   is_promising_ = false;
+  report_at_ = steady_time() + between_reports;
   lock.unlock();
   for (std::size_t port = 0; port < promised.size(); ++port) advance(port, promised[port]);
   flush();
@@ -174,12 +178,18 @@ const Received* HeldSeat::take_command() {
   return &command_;
 }
 
+void HeldSeat::count_command(Duration age, bool is_fresh) {
+  const std::unique_lock lock = enter();
+  if (command_.tag >= first_tag_) tally_.add(command_.tag.time, age, is_fresh);
+}
+
 void HeldSeat::begin_sign_off(Sign why) {
   std::unique_lock lock = enter();
   is_promising_ = false;
   if (is_signing_off_) return;
   if (failure_) std::rethrow_exception(failure_);
   is_signing_off_ = true;
+  report_at_ = forever;
   core_.add({.federate = layout_.ports.front().federate, .sign = why}, forever);
   lock.unlock();
   flush();
@@ -244,10 +254,10 @@ void HeldSeat::send_readings() {
   if (call == nullptr || failure_ || is_closing_) return;
   const Duration now = steady_time();
   if (now - longest_silence > call->unanswered_since()) return;
-  const Duration arrive_by =
-      is_signing_off_ ? net::as_soon_as_may_be : later_by(now, terms_.options.schedule.deadline / 2);
+  if (now >= report_at_) report(now);
+  // The node asks for readings that are overdue.
   for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
-    call->send_by(frame, arrive_by);
+    call->send_by(frame, is_signing_off_ ? net::as_soon_as_may_be : forever);
 }
 
 void HeldSeat::on_tick(ByteView frame) {
@@ -321,9 +331,8 @@ void HeldSeat::review() {
   core_.drop_stale(steady_time());
   if (is_promising_ && taken_) promise_silence();
   if (link_->leader() == nullptr) return;
-  if (core_.has_unsent()) send_readings();
+  if (core_.has_unsent() || steady_time() - between_reviews > report_at_) send_readings();
   if (is_paused_ && core_.unread_bytes() <= most_unread_bytes / 2) link_->leader()->pause(is_paused_ = false);
-  tell_clock();
 }
 
 /// Nobody waits for the seat while its ports are looked up, or until the program next polls.
@@ -342,6 +351,18 @@ void HeldSeat::tell_clock() {
   if (told_clock_ && abs(check.ahead - *told_clock_) <= later_by(check.doubt, 1ms)) return;
   told_clock_ = check.ahead;
   link_->send(protocol::TellClock{check.ahead});
+}
+
+/// Only the vehicle knows when its commands arrive.
+void HeldSeat::report(Duration now) {
+  report_at_ = now + between_reports;
+  const Time time = hub_->clock().now();
+  protocol::TellCommands told{tally_.take(time)};
+  told.since_last.is_stopped =
+      terms_.is_stopped && (tally_.has_begun() || time - first_tag_.time > time_to_get_under_way);
+  link_->leader()->send_by(to_bytes(protocol::Request{told}), forever);
+  link_->ping();
+  tell_clock();
 }
 
 void HeldSeat::fail(const std::exception_ptr& failure) {

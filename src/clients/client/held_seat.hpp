@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/command_tally.hpp"
 #include "client/hub.hpp"
 #include "client/seat_core.hpp"
 #include "tagwarden/client_roamer.hpp"
@@ -24,6 +25,7 @@ struct SeatTerms {
   RoamerOptions options;
   TypedBank commands;
   std::vector<TypedBank> ports;
+  std::atomic<bool> is_stopped = true;  // The vehicle has obeyed no command since its fail-safe last fired.
 };
 
 /// One of a roamer's seats. A single call to its shard's leader carries its session and its subscription, and
@@ -51,6 +53,8 @@ class HeldSeat {
   const Received* next_command() {
     return has_news_.load(std::memory_order_relaxed) ? take_command() : nullptr;
   }
+  /// How the watchdog has judged that command.
+  void count_command(Duration age, bool is_fresh);
   void begin_sign_off(Sign why);
 
   /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for its
@@ -94,6 +98,7 @@ class HeldSeat {
   void review();
   void promise_silence();
   void tell_clock();
+  void report(Duration now);
   void fail(const std::exception_ptr& failure);
 
   // These carry it on after `apply --stop`.
@@ -115,6 +120,8 @@ class HeldSeat {
   Tag first_tag_;
   SeatCore core_;
   Received command_;
+  CommandTally tally_;
+  Duration report_at_ = forever;
   std::shared_ptr<SharedReleases> releases_;
   std::chrono::nanoseconds origin_;
   Layout layout_;

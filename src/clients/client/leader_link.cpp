@@ -288,7 +288,9 @@ void LeaderLink::ask(std::size_t copy) {
   }
   if (std::exchange(target.asked, true)) return;
   target.asked_at = boot_time();
-  target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+  const bool is_routine = copy == leader_ && leader_silence() < options_.patience / 2;
+  target.connection->send_by(to_bytes(protocol::Request{protocol::GetStatus{.brief = options_.pings}}),
+                             is_routine ? forever : net::as_soon_as_may_be);
 }
 
 bool LeaderLink::is_late(std::size_t copy) const {

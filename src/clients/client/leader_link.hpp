@@ -98,6 +98,9 @@ class LeaderLink {
   /// Sends what has been added to the `outgoing` of the leader, which there must be.
   void flush();
 
+  /// Asks for the leader's clock now, which puts off the next ping. There must be a leader.
+  void ping() { ask(leader_.value()); }
+
   /// Hangs up, and looks for the leader again after `wait`.
   void reconnect(Duration wait);
 

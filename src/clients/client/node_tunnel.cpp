@@ -20,8 +20,6 @@ constexpr Duration silence_of_busy_node = 4s;
 constexpr Duration time_to_reach_host = 50ms;
 constexpr Duration time_to_end_handshake = 1s;
 
-Duration steady_time() { return steady_now().time_since_epoch(); }
-
 }  // namespace
 
 class NodeTunnel::TunnelledCall final : public Call {

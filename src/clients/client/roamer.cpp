@@ -234,7 +234,9 @@ class RawRoamer::Journey {
         obey_all();
       };
       const std::size_t device = &watch - watches_.data();
-      watchdog_.supervise(command->tag, client_.age(command->tag), act, device);
+      const Age age = client_.age(command->tag);
+      watchdog_.supervise(command->tag, age, act, device);
+      if (stay.seat) stay.seat->count_command(age, was_fresh);
       if (terms_.options.on_command && stay.counts())
         terms_.options.on_command(stay.pool, *command, was_fresh);
     }
@@ -254,6 +256,7 @@ class RawRoamer::Journey {
       if (stops_ != stops) watchdog->fire(whole_vehicle);
     };
     const std::unique_ptr<detail::Lookout, decltype(stop_again)> guard(&watchdog_, stop_again);
+    terms_.is_stopped = false;
     obey_(std::span{latest}.first(seats));
   }
 
@@ -272,6 +275,7 @@ class RawRoamer::Journey {
       if (!watches_.at(device).counts) return;
     }
     ++stops_;
+    terms_.is_stopped = true;
     vehicle_->stop(0, [this] {
       if (terms_.options.fail_safe) terms_.options.fail_safe();
     });
