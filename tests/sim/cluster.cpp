@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "config/load.hpp"
 #include "model/node_map.hpp"
+#include "protocol/seat_frames.hpp"
 #include "shard/move/messages.hpp"
 #include "shard/worker/envelope.hpp"
 
@@ -255,7 +256,26 @@ std::vector<WorkerAddress> Cluster::possible_holders(ShardId shard) const {
   return hosts_.front().takes_copies ? nodes_.sites_of(shard, planned).all() : planned;
 }
 
+FrameHandler decoding_for(ReplyHandler handler) {
+  return [handler = std::move(handler)](const std::optional<ByteView>& frame) {
+    if (!frame) return handler(std::nullopt);
+    if (protocol::is_of_kind(*frame, protocol::receipt_kind))
+      return handler(protocol::Saved{protocol::saved_in(*frame)});
+    if (!protocol::is_of_kind(*frame, protocol::commands_kind))
+      return handler(from_bytes<protocol::Reply>(*frame));
+    protocol::Messages all;
+    all.after = protocol::read_commands(*frame, [&](std::uint32_t channel, Tag tag, ByteView payload) {
+      all.messages.push_back({channel, tag, copy_of(payload)});
+    });
+    handler(std::move(all));
+  };
+}
+
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {
+  return connect_for_frames(shard, node, decoding_for(std::move(handler)));
+}
+
+shard::ClientId Cluster::connect_for_frames(ShardId shard, NodeId node, FrameHandler handler) {
   const std::vector<WorkerAddress> copies = possible_holders(shard);
   const auto copy = std::ranges::find(copies, node, &WorkerAddress::node);
   ++last_client_;
@@ -269,7 +289,11 @@ shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handle
 
 void Cluster::request(shard::ClientId client, const protocol::Request& request,
                       const protocol::Permit& permit) {
-  timeline.after(client_delay, [this, client, &permit, frame = to_bytes(request)] {
+  send_frame(client, to_bytes(request), permit);
+}
+
+void Cluster::send_frame(shard::ClientId client, Bytes frame, const protocol::Permit& permit) {
+  timeline.after(client_delay, [this, client, &permit, frame = std::move(frame)] {
     const auto found = connections_.find(client);
     if (found == connections_.end()) return;
     const Connection& connection = found->second;
@@ -293,7 +317,7 @@ void Cluster::disconnect(shard::ClientId client) {
 void Cluster::send(shard::ClientId to, Bytes frame) {
   timeline.after(client_delay, [this, to, frame = std::move(frame)] {
     const auto found = connections_.find(to);
-    if (found != connections_.end()) ReplyHandler{found->second.handler}(from_bytes<protocol::Reply>(frame));
+    if (found != connections_.end()) FrameHandler{found->second.handler}(frame);
   });
 }
 

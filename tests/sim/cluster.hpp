@@ -18,6 +18,10 @@ namespace tw::sim {
 
 /// Nothing means that the connection closed.
 using ReplyHandler = std::function<void(const std::optional<protocol::Reply>&)>;
+using FrameHandler = std::function<void(const std::optional<ByteView>&)>;
+
+/// Gives a seat's Commands as Messages with no cursors of their own, and its receipts as Saved.
+FrameHandler decoding_for(ReplyHandler handler);
 
 /// What the nodes' observers were told.
 struct Happenings {
@@ -98,9 +102,12 @@ class Cluster : private Surroundings {
   /// The homes, and the others if hosts take copies.
   [[nodiscard]] std::vector<WorkerAddress> possible_holders(ShardId shard) const;
   shard::ClientId connect(ShardId shard, NodeId node, ReplyHandler handler);
+  shard::ClientId connect_for_frames(ShardId shard, NodeId node, FrameHandler handler);
   /// `permit` outlives the cluster's run.
   void request(shard::ClientId client, const protocol::Request& request,
                const protocol::Permit& permit = protocol::Permit::unlimited());
+  void send_frame(shard::ClientId client, Bytes frame,
+                  const protocol::Permit& permit = protocol::Permit::unlimited());
   void disconnect(shard::ClientId client);
   /// Sends one request to the shard's leader, and runs until it answers or a second has passed.
   std::optional<protocol::Reply> ask(ShardId shard, const protocol::Request& request);
@@ -152,7 +159,7 @@ class Cluster : private Surroundings {
   struct Connection {
     ShardId shard = 0;
     WorkerAddress worker;
-    ReplyHandler handler;
+    FrameHandler handler;
   };
 
   void send(WorkerAddress from, WorkerAddress to, Bytes frame) override;

@@ -9,12 +9,18 @@ namespace tw::simulation {
 
 using namespace std::chrono_literals;
 
-Client::Client(World& world, ShardId shard, Duration period)
+Client::Client(World& world, ShardId shard, Duration period, bool has_radio)
     : world_(world), shard_(shard), period_(period), hint_(world.shards()[shard].copies[0].node) {
+  if (has_radio) air_.emplace(world.cluster.timeline);
   world.cluster.timeline.after(world.cluster.timeline.between(0ms, 150ms), [this] { tick(); });
 }
 
+void Client::send_frame(Bytes frame) {
+  radio_ ? radio_->send(frame) : world_.cluster.send_frame(connection_.value(), std::move(frame));
+}
+
 void Client::rest(Duration duration) {
+  if (radio_) std::exchange(radio_, nullptr)->hang_up(world_.dice.pick({0ms, 3ms, 40ms}));
   if (connection_) world_.cluster.disconnect(*connection_);
   connection_.reset();
   ++calls_;
@@ -26,7 +32,7 @@ void Client::connect() {
   const NodeId node =
       hint_ != none ? std::exchange(hint_, none) : copies[world_.dice.below(copies.size())].node;
   heard_at_ = world_.now();
-  connection_ = world_.cluster.connect(shard_, node, [this, call = calls_](const auto& reply) {
+  const sim::FrameHandler handler = sim::decoding_for([this, call = calls_](const auto& reply) {
     if (call != calls_) return;
     heard_at_ = world_.now();
     const auto* elsewhere = reply ? std::get_if<protocol::NotLeader>(&*reply) : nullptr;
@@ -34,11 +40,26 @@ void Client::connect() {
     if (elsewhere != nullptr) hint_ = elsewhere->leader;
     rest(hint_ == none ? 10ms : 0ms);
   });
+  if (air_) {
+    radio_ = sim::Radio::call(world_.cluster, *air_, shard_, node, handler);
+  } else {
+    connection_ = world_.cluster.connect_for_frames(shard_, node, handler);
+  }
   on_connected();
+}
+
+void Client::vary_air() {
+  if (world_.troubled && !world_.dice.one_in(12)) return;
+  air_->weather = {.delay = 2ms, .jitter = 1ms, .loss = 0.01};
+  air_->heal();
+  if (misbehaves(3)) air_->weather = {2ms, 8ms, world_.dice.pick({0.1, 0.3}), 0.1, 0.1};
+  if (misbehaves(10)) air_->cut(sim::Radio::vehicle, sim::Radio::node);
+  if (misbehaves(10)) air_->cut(sim::Radio::node, sim::Radio::vehicle);
 }
 
 void Client::tick() {
   world_.cluster.timeline.after(period_, [this] { tick(); });
+  if (air_) vary_air();
   if (!on_tick()) heard_at_ = world_.now();
   if (connected() && (world_.now() - heard_at_ > 250ms || misbehaves(100))) rest(0ms);
   if (!connected() && world_.now() >= rests_until_) connect();

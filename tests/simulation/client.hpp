@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/radio.hpp"
 #include "simulation/chronicle.hpp"
 
 namespace tw::simulation {
@@ -7,7 +8,7 @@ namespace tw::simulation {
 /// A client of one shard. It looks for the leader by itself, and again after any silence.
 class Client {
  public:
-  Client(World& world, ShardId shard, Duration period);
+  Client(World& world, ShardId shard, Duration period, bool has_radio = false);
   virtual ~Client() = default;
 
   /// Once the faults have ended: whether it has all that it is owed.
@@ -21,10 +22,12 @@ class Client {
   /// Returns whether an answer is due.
   virtual bool on_tick() = 0;
 
-  void send(const protocol::Request& request) { world_.cluster.request(*connection_, request); }
+  void send(const protocol::Request& request) { send_frame(to_bytes(request)); }
+  void send_frame(Bytes frame);
   /// Hangs up, and calls again after that long.
   void rest(Duration duration);
-  [[nodiscard]] bool connected() const { return connection_.has_value(); }
+  [[nodiscard]] bool connected() const { return connection_ || radio_; }
+  [[nodiscard]] bool has_radio() const { return air_.has_value(); }
   bool misbehaves(std::size_t one_in) { return world_.troubled && world_.dice.one_in(one_in); }
 
   World& world_;
@@ -32,10 +35,13 @@ class Client {
  private:
   void tick();
   void connect();
+  void vary_air();
 
   ShardId shard_;
   Duration period_;
   std::optional<shard::ClientId> connection_;
+  std::optional<sim::Fabric> air_;
+  std::shared_ptr<sim::Radio> radio_;  // In place of a connection, if it has air.
   std::uint64_t calls_ = 0;
   NodeId hint_;
   Time rests_until_ = Time::min();

@@ -6,7 +6,7 @@
 #include "history/batch.hpp"
 #include "model/pools.hpp"
 #include "order/user_code.hpp"
-#include "protocol/client_frames.hpp"
+#include "protocol/seat_frames.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -36,7 +36,9 @@ TenuresOfAll tenures_in(const History& history) {
 }  // namespace
 
 Rider::Rider(World& world, ShardId shard, std::uint32_t number, std::uint32_t riders)
-    : Client(world, shard, world.dice.pick({7ms, 13ms, 29ms})), name_(rider_name(number)), riders_(riders) {}
+    : Client(world, shard, world.dice.pick({7ms, 13ms, 29ms}), number % 2 == 0),
+      name_(rider_name(number)),
+      riders_(riders) {}
 
 void Rider::reboot() {
   ++boots_;
@@ -50,6 +52,9 @@ void Rider::reboot() {
 void Rider::on_connected() {
   is_open_ = has_asked_ = false;
   send(protocol::OpenSession{fmt::format("~{:>16}{:016}", name_, boots_)});
+  if (seat_) subscribe();
+  sent_ = saved_;
+  if (has_radio()) send_items();
 }
 
 void Rider::sit(const Seat& seat) {
@@ -62,10 +67,39 @@ void Rider::sit(const Seat& seat) {
       floors_[member - spec().federates.begin()] = seat.first_tag;
     for (const OutputSpec& output : member->outputs) channels_.push_back(output.first_channel);
   }
+  cursor_.reset();
+  subscribe();
+}
+
+void Rider::subscribe() {
   // From the earliest, as a holder would who pries into the tenures before its own.
   send(protocol::Subscribe{.channels = channels_,
+                           .cursor = cursor_,
                            .start = protocol::Start::earliest,
-                           .ticket = protocol::Ticket{seat.pool, seat.holder, seat.since}});
+                           .ticket = protocol::Ticket{seat_->pool, seat_->holder, seat_->since},
+                           .packed = has_radio()});
+}
+
+void Rider::send_items() {
+  while (sent_ < items_.size()) {
+    const auto items = std::span{items_}.subspan(sent_, std::min<std::size_t>(items_.size() - sent_, 16));
+    const std::uint64_t first = std::exchange(sent_, sent_ + items.size()) + 1;
+    if (!has_radio()) {
+      send(protocol::publish_of(first, {items.begin(), items.end()}));
+      continue;
+    }
+    Bytes frame;
+    protocol::ReadingsWriter readings{frame, first, seat_->since.time};
+    for (const protocol::PublishItem& item : items) {
+      readings.add({.federate = item.federate,
+                    .payload = item.payload,
+                    .tag = item.tag,
+                    .progress = item.progress,
+                    .sign = std::get<protocol::OfTenure>(item.mark).sign});
+    }
+    send_frame(std::move(frame));
+    world_.count("fleet: readings sent by radio", items.size());
+  }
 }
 
 void Rider::compose() {
@@ -95,11 +129,7 @@ bool Rider::on_tick() {
   if (seat_ && !is_leaving_) compose();
   if (!connected() || !is_open_) return true;
   if (misbehaves(50)) send(protocol::ForceOff{.holder = rider_name(world_.dice.below(riders_))});
-  while (sent_ < items_.size()) {
-    const auto items = std::span{items_}.subspan(sent_, std::min<std::size_t>(items_.size() - sent_, 16));
-    send(protocol::publish_of(sent_ + 1, {items.begin(), items.end()}));
-    sent_ += items.size();
-  }
+  send_items();
   if (is_leaving_ && saved_ == items_.size()) {
     seat_.reset();
     is_leaving_ = false;
@@ -113,36 +143,38 @@ bool Rider::on_tick() {
 void Rider::note_saved(std::uint64_t through) {
   for (; saved_ < through; ++saved_) {
     if (const std::optional<Bytes>& payload = items_.at(saved_).payload)
-      messages_.at(fingerprint(*payload)).saved = true;
+      messages_.at(fingerprint(*payload)).saved_at = world_.now();
   }
 }
 
 void Rider::on_reply(const protocol::Reply& reply) {
-  const Overloaded visit{[&](const protocol::SessionOpened& opened) {
-                           is_open_ = true;
-                           note_saved(sent_ = opened.saved);
-                         },
-                         [&](const protocol::Saved& saved) { note_saved(saved.through); },
-                         [&](const protocol::SeatTaken& taken) {
-                           if (taken.seat) return sit(*taken.seat);
-                           world_.count("fleet: pools found full");
-                           rest(30ms);
-                         },
-                         [&](const protocol::Messages& batch) {
-                           for (const protocol::Message& each : batch.messages)
-                             commands_.push_back({each.channel, each.tag, seats_.back().since});
-                         },
-                         [&](const protocol::Refused& refused) {
-                           if (refused.temporary && world_.troubled) return rest(50ms);
-                           const auto says = [&](const char* words) {
-                             return refused.reason.find(words) != std::string::npos;
-                           };
-                           if (!refused.temporary && !says("forced off") && !says("expired") &&
-                               !says("is over") && !says("taken over") && !says("replay window"))
-                             world_.outcome.fail("seats", "{} was refused: {}", name_, refused.reason);
-                           reboot();
-                         },
-                         [](const auto&) {}};
+  const Overloaded visit{
+      [&](const protocol::SessionOpened& opened) {
+        is_open_ = true;
+        note_saved(opened.saved);
+        sent_ = std::max(sent_, saved_);
+      },
+      [&](const protocol::Saved& saved) { note_saved(saved.through); },
+      [&](const protocol::SeatTaken& taken) {
+        if (taken.seat) return sit(*taken.seat);
+        world_.count("fleet: pools found full");
+        rest(30ms);
+      },
+      [&](const protocol::Messages& batch) {
+        for (const protocol::Message& each : batch.messages)
+          commands_.push_back(
+              {each.channel, each.tag, seats_.size() - 1, fingerprint(each.payload), world_.now()});
+        cursor_ = batch.after;
+      },
+      [&](const protocol::Refused& refused) {
+        if (refused.temporary && world_.troubled) return rest(50ms);
+        const auto says = [&](const char* words) { return refused.reason.find(words) != std::string::npos; };
+        if (!refused.temporary && !says("forced off") && !says("expired") && !says("is over") &&
+            !says("taken over") && !says("replay window"))
+          world_.outcome.fail("seats", "{} was refused: {}", name_, refused.reason);
+        reboot();
+      },
+      [](const auto&) {}};
   std::visit(visit, reply);
 }
 
@@ -162,7 +194,7 @@ void Rider::check(const History& history) {
       fail("was given a tenure that is lost", seat.since);
   }
   for (const Command& command : commands_) {
-    if (!is_within(spec().writer_of(command.channel), command.since, command.tag))
+    if (!is_within(spec().writer_of(command.channel), seats_[command.seat].since, command.tag))
       fail("read a message of another tenure", command.tag);
   }
   for (Channel channel = 0; channel < history.channels.size(); ++channel) {
@@ -171,13 +203,31 @@ void Rider::check(const History& history) {
       if (own && (spec().writer_of(channel) != own.mapped().port ||
                   !is_within(own.mapped().port, own.mapped().since, sent.tag)))
         fail("has a message in another tenure", sent.tag);
+      if (own && own.mapped().saved_at < history.safe_at(sent.entry))
+        fail("had a receipt before a majority had its message", sent.tag);
     }
   }
+  check_commands(history);
   for (const auto& [content, message] : messages_) {
-    if (message.saved) fail("has lost a saved message of its tenure", message.since);
+    if (message.saved_at != forever) fail("has lost a saved message of its tenure", message.since);
   }
   world_.count("fleet: seats given", seats_.size());
   world_.count("fleet: messages read by holders", commands_.size());
+}
+
+/// From the first that it got of an output, it has each message once and in order, across all its calls.
+void Rider::check_commands(const History& history) {
+  std::map<std::pair<std::size_t, Channel>, std::size_t> next;  // By seat and output.
+  for (const Command& command : commands_) {
+    const std::vector<Sent>& sent = history.channels[command.channel];
+    const std::size_t first = std::ranges::find(sent, command.tag, &Sent::tag) - sent.begin();
+    const std::size_t place = next.try_emplace({command.seat, command.channel}, first).first->second++;
+    if (place >= sent.size() || sent[place].tag != command.tag || sent[place].content != command.content)
+      return world_.outcome.fail("seats", "{} got a command for {} out of turn", name_, to_text(command.tag));
+    if (history.safe_at(sent[place].entry) > command.came_at)
+      return world_.outcome.fail("release", "{} got a command before a majority had it", name_);
+  }
+  if (has_radio()) world_.count("fleet: commands read by radio", commands_.size());
 }
 
 void check_fresh_starts(World& world, const ShardSpec& shard, const History& history) {

@@ -5,7 +5,8 @@
 namespace tw::simulation {
 
 /// Takes a seat of the shard's pool, feeds its ports, reads its outputs, and leaves. It reboots, falls
-/// silent, goes on with tenures that are over, and now and then forces another holder off.
+/// silent, goes on with tenures that are over, and now and then forces another holder off. Every
+/// other one is a roamer on a bad radio, which sends readings and gets commands.
 class Rider final : public Client {
  public:
   Rider(World& world, ShardId shard, std::uint32_t number, std::uint32_t riders);
@@ -17,12 +18,14 @@ class Rider final : public Client {
   struct Message {
     std::uint32_t port = 0;
     Tag since;
-    bool saved = false;
+    Time saved_at = forever;
   };
   struct Command {
     Channel channel = 0;
     Tag tag;
-    Tag since;
+    std::size_t seat = 0;  // In `seats_`.
+    std::uint64_t content = 0;
+    Time came_at{};
   };
 
   void on_connected() override;
@@ -32,7 +35,10 @@ class Rider final : public Client {
   /// Forgets all but its name.
   void reboot();
   void sit(const Seat& seat);
+  void subscribe();
   void compose();
+  void send_items();
+  void check_commands(const History& history);
   void note_saved(std::uint64_t through);
   [[nodiscard]] const ShardSpec& spec() const { return world_.shards()[shard()]; }
 
@@ -43,6 +49,7 @@ class Rider final : public Client {
   std::optional<Seat> seat_;
   std::map<std::uint32_t, Tag> floors_;  // Of the seat's ports.
   std::vector<Channel> channels_;
+  std::optional<history::Cursor> cursor_;
   bool is_leaving_ = false;
   bool is_open_ = false;
   bool has_asked_ = false;
