@@ -32,6 +32,8 @@ class ClientThread {
   /// Gives it the real-time priority of a node's workers, except while it never rests. Returns false if the
   /// system does not permit that.
   [[nodiscard]] bool make_realtime() const;
+  /// How many its clients have sent and received so far, with those that a rehearsed radio then loses.
+  [[nodiscard]] std::uint64_t datagrams() const;
 
  private:
   friend class client::Hub;

@@ -131,9 +131,9 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     on_time_at: Counter[int] = Counter()
     for result in results:
         figures.update(result["figures"], processes=1)
-        for tick, on_time, received, commands in result["decisions"]:
+        for tick, on_time, received, commands, datagrams in result["decisions"]:
             if tick in ticks:
-                got.update(on_time=on_time, received=received, commands=commands)
+                got.update(on_time=on_time, received=received, commands=commands, datagrams=datagrams)
                 on_time_at[tick] += on_time
     lapses = find_lapses(ticks, duties, on_time_at)
     report["vehicles"] = {**figures, "lapses": lapses}
@@ -143,6 +143,7 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     informed = count_informed(ticks, avoid.pop("uninformed_seats", {}),
                               [each for result in results for each in result["stretches"]])
     owed = sum(duty.owed(ticks) for duty in duties)
+    report["vehicles"]["datagrams_per_tick"] = got["datagrams"] / max(1, owed)
     avoid.update(owed=owed, on_time=got["on_time"], informed=informed,
                  missing=owed - got["received"], timed_by_clients=owed)
     print("vehicles: {readings:,} readings sent and {dropped_readings:,} dropped; "

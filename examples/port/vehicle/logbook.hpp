@@ -15,8 +15,9 @@ namespace port {
 /// What some vehicles got for one tick's tags.
 struct Decisions {
   std::uint32_t on_time = 0;
-  std::uint32_t received = 0;  // However late.
-  std::uint32_t commands = 0;  // A vehicle on a border gets two for one decision.
+  std::uint32_t received = 0;   // However late.
+  std::uint32_t commands = 0;   // A vehicle on a border gets two for one decision.
+  std::uint64_t datagrams = 0;  // Both ways, while the clock was in that tick.
 };
 
 /// By the tick's number.

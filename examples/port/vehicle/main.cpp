@@ -19,7 +19,7 @@ class Squad {
   // Otherwise the nodes' threads on this host would take its processor, even while others are idle.
   Squad() { std::ignore = thread_.make_realtime(); }
 
-  [[nodiscard]] bool is_full() const { return members_.size() == 75; }
+  [[nodiscard]] bool is_full() const { return members_.size() == 200; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
     const std::scoped_lock adding(billing_, driving_);
@@ -27,7 +27,7 @@ class Squad {
     member.connecting = std::jthread{[this, &terminal, duty, &member] {
       auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, member.task);
       const std::scoped_lock lock(billing_, driving_);
-      if (connected_++ == 0) tell_driver({{"origin", vehicle->origin()}});
+      if (connected_++ == 0) tell_driver({{"origin", origin_ = vehicle->origin()}});
       vehicle->retire(retirements_);
       member.vehicle = std::move(vehicle);
       member.task.wake();
@@ -59,7 +59,8 @@ class Squad {
     figures["never_connected"] += members_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
       Decisions& sum = all[number];
-      sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands};
+      sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands,
+             sum.datagrams + own.datagrams};
     }
   }
 
@@ -75,6 +76,14 @@ class Squad {
   tw::Duration drive(const Member& member) {
     const std::scoped_lock lock(driving_);
     return !has_stopped_ && member.vehicle ? member.vehicle->drive() : tw::forever;
+  }
+
+  tw::Duration count_datagrams() {
+    const std::scoped_lock lock(driving_);
+    const std::uint64_t before = std::exchange(datagrams_, thread_.datagrams());
+    const tw::Time now = std::chrono::system_clock::now().time_since_epoch() - origin_;
+    if (connected_ > 0 && !has_stopped_) decisions_[now / tick].datagrams += datagrams_ - before;
+    return tick;
   }
 
   void bill() {
@@ -94,12 +103,15 @@ class Squad {
   Figures figures_;
   std::vector<std::vector<Stretch>> stretches_;  // For each vehicle.
   std::size_t connected_ = 0;
+  tw::Duration origin_{};
+  std::uint64_t datagrams_ = 0;
   bool has_stopped_ = false;
   // A change of the vehicles or their duties takes both.
   std::mutex driving_;
   std::mutex billing_;
   std::map<std::string, tw::Time> retirements_;
   std::deque<Member> members_;
+  tw::ClientTask counter_{thread_, [this] { return count_datagrams(); }};
   std::jthread clerk_{[this](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) bill();
   }};
@@ -125,7 +137,7 @@ nlohmann::json sum_up(std::list<Squad>& squads) {
   for (Squad& squad : squads) squad.sum_up(figures, decisions, stretches);
   nlohmann::json all{{"figures", figures}, {"stretches", stretches}, {"decisions", nlohmann::json::array()}};
   for (const auto& [number, got] : decisions)
-    all["decisions"].push_back({number, got.on_time, got.received, got.commands});
+    all["decisions"].push_back({number, got.on_time, got.received, got.commands, got.datagrams});
   return all;
 }
 

@@ -14,6 +14,8 @@ bool ClientThread::make_realtime() const {
   return thread_->run([this] { return thread_->priority.raise(); });
 }
 
+std::uint64_t ClientThread::datagrams() const { return thread_->datagrams.load(std::memory_order_relaxed); }
+
 Client::Client(const std::vector<std::string>& addresses, ClientOptions options)
     : hub_(new client::Hub(addresses, std::move(options), client::Hub::Awaits::confirmed_time),
            [](const client::Hub* hub) {

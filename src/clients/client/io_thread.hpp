@@ -92,6 +92,7 @@ class IoThread {
   Bytes arrived;  // Room for the frames of one packet.
   Bytes scratch;  // And for one that is about to be sent.
   std::size_t clients = 0;
+  std::atomic<std::uint64_t> datagrams = 0;
   os::GovernedPriority priority;
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
   std::mt19937_64 random{random_number()};  // For jitter.

@@ -190,6 +190,7 @@ void NodeTunnel::close_socket() {
 
 bool NodeTunnel::read_datagrams() {
   return thread_.reader.read(socket_, [this](std::span<std::uint8_t> datagram, const auto& /*from*/) {
+    thread_.datagrams.fetch_add(1, std::memory_order_relaxed);
     on_packet(datagram, Route::datagram);
   });
 }
@@ -366,6 +367,7 @@ void NodeTunnel::write_ticks(Duration now) {
 
 void NodeTunnel::launch(std::size_t start, Route route, Duration now) {
   Bytes& out = thread_.writer.bytes();
+  if (route == Route::datagram) thread_.datagrams.fetch_add(1, std::memory_order_relaxed);
   if (!leaving_.takes(ByteView{out}.subspan(start), route, now)) return transmit(start, route);
   out.resize(start);
 }
