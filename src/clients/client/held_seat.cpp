@@ -30,20 +30,21 @@ std::exception_ptr error_of(const std::string& cause) { return std::make_excepti
 
 }  // namespace
 
-HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool)
+HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool)
     : thread_(hub->thread()),
-      terms_(terms),
-      core_(terms.options.window_bytes),
-      tally_(terms.options.schedule),
+      common_(common),
+      core_(common.options.window_bytes),
+      tally_(common.options.schedule),
       origin_(hub->topology().origin),
       hub_(std::move(hub)),
       pool_(std::move(pool)),
       session_(unique_session_name()) {}
 
-std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool) {
-  std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), terms, std::move(pool))};
+std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool) {
+  std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), common, std::move(pool))};
   Hub& first = *seat->hub_;
-  if (!terms.options.timed_for.empty()) seat->releases_ = SharedReleases::of(first, terms.options.timed_for);
+  if (!common.options.timed_for.empty())
+    seat->releases_ = SharedReleases::of(first, common.options.timed_for);
   first.run([&] { seat->connect(shard_of_pool(first.topology().shards, seat->pool_)); });
   std::unique_lock lock = seat->enter();
   seat->wait(lock, [&] { return seat->taken_.has_value(); });
@@ -86,11 +87,11 @@ HeldSeat::Layout HeldSeat::look_up(Hub& hub) const {
     return found;
   };
   Layout layout;
-  protocol::Ports commands = find(terms_.commands);
+  protocol::Ports commands = find(common_.commands);
   layout.commands = commands.ports.front();
   layout.source = {layout.commands.name, 0,
                    std::make_shared<const Schema>(std::move(commands.schemas[layout.commands.schema]))};
-  for (const TypedBank& bank : terms_.ports) {
+  for (const TypedBank& bank : common_.ports) {
     const protocol::PortEntry port = find(bank).ports.front();
     if (port.ingress == protocol::Ingress::no) throw ClientError(port.name + " is not an ingress port");
     if (port.ingress != protocol::Ingress::client_tags)
@@ -142,7 +143,7 @@ bool HeldSeat::try_add(std::size_t port, ByteView payload, Tag tag, Tag next) {
   }
   if (payload.size() > max_payload_bytes) {
     throw ClientError(fmt::format("{}: a payload of {} bytes is over the limit of {}",
-                                  terms_.ports.at(port).name, payload.size(), max_payload_bytes));
+                                  common_.ports.at(port).name, payload.size(), max_payload_bytes));
   }
   const std::unique_lock lock = enter();
   if (failure_) std::rethrow_exception(failure_);
@@ -202,17 +203,12 @@ void HeldSeat::sign_off(Sign why) {
   // A report counts a command that nobody has read as missing.
   is_awaited_ = true;
   const auto has_news = [this] { return has_news_.load(); };
-  while (changed_.wait_until(lock, instant_in(terms_.options.schedule.deadline), has_news) &&
+  while (changed_.wait_until(lock, instant_in(common_.options.schedule.deadline), has_news) &&
          core_.unread_bytes() > 0) {
     lock.unlock();
     take_command();
     lock.lock();
   }
-}
-
-std::uint64_t HeldSeat::dropped() const {
-  const std::unique_lock lock = enter();
-  return core_.dropped();
 }
 
 void HeldSeat::connect(ShardId shard) {
@@ -234,7 +230,7 @@ void HeldSeat::greet() {
   link_->send(protocol::OpenSession{
       .name = session_, .holder = holder_, .resuming = core_.was_opened(), .unsaved = core_.unsaved()});
   if (is_closing_) return link_->send(protocol::CloseSession{});
-  if (!taken_) return link_->send(protocol::TakeSeat{pool_, terms_.options.holder});
+  if (!taken_) return link_->send(protocol::TakeSeat{pool_, common_.options.holder});
   send_readings();
   subscribe();
 }
@@ -244,9 +240,9 @@ void HeldSeat::subscribe() {
   link_->send(
       protocol::Subscribe{.channels = {layout_.commands.channel},
                           .cursor = core_.cursor(),
-                          .ticket = protocol::Ticket{pool_, terms_.options.holder, taken_->seat->since},
+                          .ticket = protocol::Ticket{pool_, common_.options.holder, taken_->seat->since},
                           .packed = true});
-  link_->leader()->set_deadline(terms_.options.schedule.deadline);
+  link_->leader()->set_deadline(common_.options.schedule.deadline);
 }
 
 void HeldSeat::send_readings() {
@@ -258,6 +254,7 @@ void HeldSeat::send_readings() {
   // The node asks for readings that are overdue.
   for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
     call->send_by(frame, is_signing_off_ ? net::as_soon_as_may_be : forever);
+  if (const std::uint64_t dropped = core_.take_dropped()) common_.dropped += dropped;
 }
 
 void HeldSeat::on_tick(ByteView frame) {
@@ -271,7 +268,7 @@ void HeldSeat::on_tick(ByteView frame) {
     link_->leader()->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();
-  if (has_commands && terms_.options.on_arrival) terms_.options.on_arrival();
+  if (has_commands && common_.options.on_arrival) common_.options.on_arrival();
 }
 
 void HeldSeat::on_reply(const protocol::Reply& reply) {
@@ -329,6 +326,7 @@ void HeldSeat::review() {
   review_->set(between_reviews);
   if (failure_ || is_closing_) return;
   core_.drop_stale(steady_time());
+  common_.dropped += core_.take_dropped();
   if (is_promising_ && taken_) promise_silence();
   if (link_->leader() == nullptr) return;
   if (core_.has_unsent() || steady_time() - between_reviews > report_at_) send_readings();
@@ -359,7 +357,7 @@ void HeldSeat::report(Duration now) {
   const Time time = hub_->clock().now();
   protocol::TellCommands told{tally_.take(time)};
   told.since_last.is_stopped =
-      terms_.is_stopped && (tally_.has_begun() || time - first_tag_.time > time_to_get_under_way);
+      common_.is_stopped && (tally_.has_begun() || time - first_tag_.time > time_to_get_under_way);
   link_->leader()->send_by(to_bytes(protocol::Request{told}), forever);
   link_->ping();
   tell_clock();

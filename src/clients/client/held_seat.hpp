@@ -21,11 +21,12 @@ struct TypedBank {
 };
 
 /// What a roamer's seats have in common. It outlives them.
-struct SeatTerms {
+struct SeatsInCommon {
   RoamerOptions options;
   TypedBank commands;
   std::vector<TypedBank> ports;
   std::atomic<bool> is_stopped = true;  // The vehicle has obeyed no command since its fail-safe last fired.
+  std::atomic<std::uint64_t> dropped = 0;
 };
 
 /// One of a roamer's seats. A single call to its shard's leader carries its session and its subscription, and
@@ -35,7 +36,7 @@ struct SeatTerms {
 class HeldSeat {
  public:
   /// Waits for the seat and its ports. Throws ClientError.
-  static std::unique_ptr<HeldSeat> take(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool);
+  static std::unique_ptr<HeldSeat> take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool);
   ~HeldSeat();
   HeldSeat(const HeldSeat&) = delete;
   HeldSeat& operator=(const HeldSeat&) = delete;
@@ -62,7 +63,6 @@ class HeldSeat {
   void sign_off(Sign why);
 
   [[nodiscard]] Time since() const { return tenure_; }
-  [[nodiscard]] std::uint64_t dropped() const;
 
  private:
   struct Port {
@@ -77,7 +77,7 @@ class HeldSeat {
     Source source;
   };
 
-  HeldSeat(std::shared_ptr<Hub> hub, const SeatTerms& terms, std::string pool);
+  HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool);
 
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
   [[nodiscard]] Layout look_up(Hub& hub) const;
@@ -114,7 +114,7 @@ class HeldSeat {
   bool is_closing_ = false;
   std::exception_ptr failure_;
   IoThread& thread_;
-  const SeatTerms& terms_;
+  SeatsInCommon& common_;
   std::unique_ptr<LeaderLink> link_;
   Time tenure_{};
   Tag first_tag_;

@@ -15,7 +15,9 @@ class RawRoamer::Journey {
  public:
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
-      : client_(std::move(client)), terms_{std::move(options), std::move(commands)}, obey_(std::move(obey)) {}
+      : client_(std::move(client)),
+        common_{std::move(options), std::move(commands)},
+        obey_(std::move(obey)) {}
 
   ~Journey() {
     closing_.request_stop();
@@ -27,15 +29,15 @@ class RawRoamer::Journey {
 
   std::size_t add_port(client::TypedBank bank) {
     if (!stays_.empty()) throw ClientError("a roamer's ports must be named before it takes a seat");
-    terms_.ports.push_back(std::move(bank));
+    common_.ports.push_back(std::move(bank));
     promised_.emplace_back();
-    return terms_.ports.size() - 1;
+    return common_.ports.size() - 1;
   }
 
   void stay_in(std::span<const std::string> pools, Sign why) {
     if (why != Sign::left && why != Sign::parked)
       throw ClientError("a client signs off as parked, or as having left");
-    if (pools.size() > most_pools || terms_.ports.empty())
+    if (pools.size() > most_pools || common_.ports.empty())
       throw ClientError(fmt::format("a roamer needs a port, and stays in {} pools at most", most_pools));
     why_ = why;
     if (pools.empty()) search_.ask_once();
@@ -60,11 +62,7 @@ class RawRoamer::Journey {
     return stay != stays_.end() && stay->counts();
   }
   [[nodiscard]] bool is_signed_off() const { return stays_.empty() && !search_.is_pending(); }
-  [[nodiscard]] std::uint64_t dropped() const {
-    std::uint64_t all = dropped_;
-    for (const Stay& stay : stays_) all += stay.dropped();
-    return all;
-  }
+  [[nodiscard]] std::uint64_t dropped() const { return common_.dropped; }
 
   void advance(std::size_t port, Tag next) {
     promised_.at(port) = next;
@@ -79,7 +77,7 @@ class RawRoamer::Journey {
     for (Stay& stay : stays_) {
       bool is_taken = false;
       if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_add(port, payload, tag, next); });
-      if (!is_taken && stay.counts()) ++dropped_;
+      if (!is_taken && stay.counts()) ++common_.dropped;
     }
     flush();
   }
@@ -138,9 +136,6 @@ class RawRoamer::Journey {
     Duration try_at{};
 
     [[nodiscard]] bool counts() const { return watch != nullptr && watch->counts; }
-    [[nodiscard]] std::uint64_t dropped() const {
-      return (seat ? seat->dropped() : 0) + (failed ? failed->dropped() : 0);
-    }
   };
 
   static std::shared_ptr<client::DeviceStops> stops_for(const RoamerOptions& options) {
@@ -163,9 +158,9 @@ class RawRoamer::Journey {
 
   void give_up_forgotten_seats() {
     try {
-      for (const std::string& pool : search_.poll(terms_.ports.front().name)) stay_at(pool).may_hold = true;
+      for (const std::string& pool : search_.poll(common_.ports.front().name)) stay_at(pool).may_hold = true;
     } catch (const ClientError& error) {
-      if (terms_.options.on_trouble) terms_.options.on_trouble(error.what());
+      if (common_.options.on_trouble) common_.options.on_trouble(error.what());
     }
     for (const Stay& stay : stays_) {
       if (stay.may_hold) search_.pass_over(stay.pool);
@@ -183,8 +178,8 @@ class RawRoamer::Journey {
       if (!is_full && !stay.may_hold) search_.ask();
       stay.failed = std::move(stay.seat);
       stay.try_at = boot_time() + between_tries;
-      if (terms_.options.on_trouble)
-        terms_.options.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
+      if (common_.options.on_trouble)
+        common_.options.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
     }
   }
 
@@ -195,14 +190,13 @@ class RawRoamer::Journey {
     // The zone gets no more readings, and would time them out if the new thread were slow to start.
     if (leaves && stay.seat) attempt(stay, [&] { stay.seat->begin_sign_off(stay.why); });
     stay.may_hold = true;
-    dropped_ += stay.dropped();
     stay.errand = std::async(
         std::launch::async,
         [this, leaves, pool = stay.pool, why = stay.why](std::unique_ptr<HeldSeat> seat,
                                                          std::unique_ptr<HeldSeat> failed) {
           client::thread_gives_up = closing_.get_token();
           failed.reset();
-          if (!seat) seat = HeldSeat::take(current_hub(client_.hub_), terms_, pool);
+          if (!seat) seat = HeldSeat::take(current_hub(client_.hub_), common_, pool);
           if (leaves) std::exchange(seat, nullptr)->sign_off(why);
           return seat;
         },
@@ -237,8 +231,8 @@ class RawRoamer::Journey {
       const Age age = client_.age(command->tag);
       watchdog_.supervise(command->tag, age, act, device);
       if (stay.seat) stay.seat->count_command(age, was_fresh);
-      if (terms_.options.on_command && stay.counts())
-        terms_.options.on_command(stay.pool, *command, was_fresh);
+      if (common_.options.on_command && stay.counts())
+        common_.options.on_command(stay.pool, *command, was_fresh);
     }
   }
 
@@ -256,7 +250,7 @@ class RawRoamer::Journey {
       if (stops_ != stops) watchdog->fire(whole_vehicle);
     };
     const std::unique_ptr<detail::Lookout, decltype(stop_again)> guard(&watchdog_, stop_again);
-    terms_.is_stopped = false;
+    common_.is_stopped = false;
     obey_(std::span{latest}.first(seats));
   }
 
@@ -275,9 +269,9 @@ class RawRoamer::Journey {
       if (!watches_.at(device).counts) return;
     }
     ++stops_;
-    terms_.is_stopped = true;
+    common_.is_stopped = true;
     vehicle_->stop(0, [this] {
-      if (terms_.options.fail_safe) terms_.options.fail_safe();
+      if (common_.options.fail_safe) common_.options.fail_safe();
     });
   }
 
@@ -289,20 +283,19 @@ class RawRoamer::Journey {
   }
 
   Client client_;
-  client::SeatTerms terms_;
+  client::SeatsInCommon common_;
   std::vector<Tag> promised_;  // By port. A new seat need not wait for the next reading to hear it.
   std::function<void(std::span<const ByteView>)> obey_;
   std::stop_source closing_;
   std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
-  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(terms_.options);
-  detail::Lookout watchdog_{schedules_for(terms_.options.schedule),
+  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
+  detail::Lookout watchdog_{schedules_for(common_.options.schedule),
                             [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
   std::list<Stay> stays_;
   Sign why_ = Sign::left;  // As of the last `stay_in`.
   const Time started_ = client_.now();
-  client::SeatSearch search_{client_.hub_, terms_.options.holder, closing_.get_token()};
-  std::uint64_t dropped_ = 0;
+  client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};
   int gathering_ = 0;  // Calls of `together` that are under way.
 };
 

@@ -22,6 +22,8 @@ class SeatCore {
   void add(const protocol::ItemView& item, Duration stale_at);
   /// Keeps only the progress of the stale items that this connection has yet to carry.
   void drop_stale(Duration now);
+  /// How many readings have lost their payload since the last call.
+  std::uint64_t take_dropped() { return std::exchange(dropped_, 0); }
   /// Appends a frame of what this connection has yet to carry, if there is any and it may go.
   bool write(Bytes& out, Time tenure, Duration now);
   void on_receipt(std::uint64_t saved);
@@ -44,7 +46,6 @@ class SeatCore {
   [[nodiscard]] bool has_unsent() const { return sent_bytes_ < items_.size(); }
   [[nodiscard]] bool is_saved() const { return items_.empty(); }
   [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
-  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] std::optional<protocol::Cursor> cursor() const { return cursor_; }
   [[nodiscard]] std::size_t unread_bytes() const { return commands_.size(); }
 
