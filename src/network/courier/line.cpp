@@ -16,6 +16,7 @@ constexpr Duration hurried_ack_wait = 1ms;
 constexpr Duration longest_probe_wait = 200ms;
 /// One tick may take that much longer than another, since both ends let packets gather.
 constexpr Duration unevenness = 2500us;
+constexpr Duration jitter_of_beat = 1ms;
 constexpr Duration turn_margin = 3ms;
 /// With 1% of loss, that many leave one in a million.
 constexpr unsigned enough_tries = 3;
@@ -68,7 +69,7 @@ void Line::take_head(const TickHead& head, Duration now) {
     if (head.heard > Duration{}) round_trip_.add(std::max(Duration{}, now - head.heard - head.since_heard));
   }
   settle(head, now);
-  find_losses(head);
+  find_losses(head, now);
   due_ = next_due();
 }
 
@@ -89,21 +90,21 @@ void Line::settle(const TickHead& head, Duration now) {
 
 /// The head tells what the other end had at a time of this end's own clock. So a tick that this end reads
 /// late, or one that the other writes late, proves no loss that there has not been.
-void Line::find_losses(const TickHead& head) {
+void Line::find_losses(const TickHead& head, Duration now) {
   if (head.heard == Duration{}) return;
   const Duration had_all_by = head.heard + head.since_heard - (head.asks ? Duration{} : unevenness);
   const std::uint64_t told_end = head.early.size() == max_early_ranges ? head.early.back().end : UINT64_MAX;
-  std::optional<std::uint8_t> suspected;
-  std::optional<std::uint8_t> lost;
+  unsigned paid_for = 0;  // Ticks, which the pieces share.
   for (Piece& piece : pieces_) {
     if (piece.bytes.begin >= told_end || piece.owed > 0) continue;
-    if (piece.stamp < head.heard) {
-      if (!lost) lost = repairs_.take() ? 2 : 1;
-      piece.owed = *lost;
-    } else if (piece.stamp < had_all_by) {
-      if (!suspected) suspected = !repairs_.take() ? 0 : repairs_.is_ample() && repairs_.take() ? 2 : 1;
-      piece.owed = *suspected;
-    }
+    if (piece.first_stamp >= std::max(head.heard, had_all_by)) break;
+    const bool is_overtaken = piece.stamp < head.heard;
+    const unsigned free = is_overtaken && now - piece.stamp > answer_time() ? 1 : 0;
+    // One try has failed, so it gets the rest of its tries at once.
+    const unsigned wanted = std::max(static_cast<int>(enough_tries) - piece.tries,
+                                     is_overtaken || piece.stamp < had_all_by ? 1 : 0);
+    while (free + paid_for < wanted && repairs_.take()) ++paid_for;
+    piece.owed = std::max(free, std::min(wanted, free + paid_for));
   }
 }
 
@@ -115,7 +116,8 @@ void Line::plan_answer(const TickHead& head, bool has_news, Duration now) {
       ticks_unanswered_ == ticks_for_prompt_ack || (has_gap && ack_due_ > now && repairs_.take());
   ack_due_ = std::min(ack_due_, at_once ? now : now + (head.wants_ack ? hurried_ack_wait : ack_wait));
   // Commands leave when they are ready, so only readings keep a beat.
-  if (is_at_node_ && has_news && !head.wants_ack) ask_at_ = beat_.hear(now);
+  if (is_at_node_ && head.is_fresh && head.stamp == heard_)
+    ask_at_ = later_by(now + unevenness + jitter_of_beat, pulse_.hear(head.stamp));
   due_ = next_due();
 }
 
@@ -183,6 +185,7 @@ bool Line::write(Bytes& out, Duration now) {
   stamp_ = std::max<Duration>(stamp_ + 1us, std::chrono::floor<std::chrono::microseconds>(now));
   TickHead head{.wants_ack = is_hurried() || probes_ > 0,
                 .asks = asks_owed_ > 0,
+                .is_fresh = has_fresh(),
                 .stamp = stamp_,
                 .heard = heard_,
                 .since_heard = heard_ == Duration{} ? Duration{} : std::max(Duration{}, now - heard_at_),
@@ -229,7 +232,8 @@ void Line::write_pieces(Bytes& out, std::size_t room, Duration now) {
 void Line::cut_fresh_piece(std::size_t room, Duration now) {
   if (pieces_.empty()) answered_at_ = now;
   Piece& piece = pieces_.emplace_back(
-      Piece{.bytes = outbound_.take_fresh(std::min(room - max_chunk_head_bytes, max_piece_bytes))});
+      Piece{.bytes = outbound_.take_fresh(std::min(room - max_chunk_head_bytes, max_piece_bytes)),
+            .first_stamp = stamp_});
   // A vehicle need not guess, since the node asks for a tick that is overdue.
   if (const Duration crossing = answer_time() / 2;
       is_at_node_ && arrive_by_ != forever && arrive_by_ > now + crossing)

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "courier/beat.hpp"
 #include "courier/lane.hpp"
+#include "courier/pulse.hpp"
 #include "courier/round_trip.hpp"
 #include "courier/tick.hpp"
 #include "trust/session.hpp"
@@ -69,6 +69,7 @@ class Line {
   /// Bytes that first went in one tick, and are not yet acknowledged.
   struct Piece {
     Range bytes;
+    Duration first_stamp{};
     Duration stamp{};                // Of the last tick that had it.
     Duration last_chance = forever;  // To repeat it in time.
     std::uint8_t tries = 0;
@@ -95,7 +96,7 @@ class Line {
 
   void take_head(const TickHead& head, Duration now);
   void settle(const TickHead& head, Duration now);
-  void find_losses(const TickHead& head);
+  void find_losses(const TickHead& head, Duration now);
   bool take_receipt(ByteView frame);
   void plan_answer(const TickHead& head, bool has_news, Duration now);
   void earn();
@@ -118,8 +119,8 @@ class Line {
   std::uint8_t probes_ = 0;  // Since the last acknowledgement.
   std::uint8_t asks_owed_ = 0;
   std::uint8_t ticks_unanswered_ = 0;  // The other end's.
-  Allowance<16> repairs_;              // For signs of a loss.
-  Allowance<24> guesses_;              // For what is running out of time, and has most likely arrived.
+  Allowance<32> repairs_;              // For signs of a loss.
+  Allowance<12> guesses_;              // For what is running out of time, and has most likely arrived.
   RoundTrip round_trip_;
 
   OutboundLane outbound_;
@@ -138,7 +139,7 @@ class Line {
   Duration heard_at_{};
   Duration ack_due_ = forever;
   Duration ask_at_ = forever;
-  Beat beat_;
+  Pulse pulse_;
 };
 
 }  // namespace tw::net

@@ -7,7 +7,8 @@ namespace {
 
 constexpr unsigned tick_wants_ack = 1;
 constexpr unsigned tick_asks = 2;
-constexpr unsigned early_count_shift = 2;
+constexpr unsigned tick_is_fresh = 4;
+constexpr unsigned early_count_shift = 3;
 /// Over a century, and small enough that sums cannot wrap.
 constexpr std::uint64_t latest_microsecond = std::uint64_t{1} << 52U;
 constexpr std::uint64_t greatest_offset = std::uint64_t{1} << 55U;
@@ -23,8 +24,9 @@ static_assert(longest_tick_head + max_chunk_head_bytes + max_piece_bytes <= max_
 
 void pack(Bytes& out, const TickHead& head) {
   std::uint8_t* at = grow(out, longest_tick_head);
-  *at++ = static_cast<std::uint8_t>((head.wants_ack ? tick_wants_ack : 0) | (head.asks ? tick_asks : 0) |
-                                    head.early.size() << early_count_shift);
+  *at++ =
+      static_cast<std::uint8_t>((head.wants_ack ? tick_wants_ack : 0) | (head.asks ? tick_asks : 0) |
+                                (head.is_fresh ? tick_is_fresh : 0) | head.early.size() << early_count_shift);
   for (const Duration time : {head.stamp, head.heard, head.since_heard})
     at = history::put_varint(at, std::chrono::floor<std::chrono::microseconds>(time).count());
   at = history::put_varint(at, head.received);
@@ -49,7 +51,9 @@ std::size_t packed_size(Range piece) {
 TickHead unpack_tick_head(ByteView& tick) {
   const unsigned flags = take(tick, 1).front();
   if (flags >> early_count_shift > max_early_ranges) throw DecodeError("a tick has an unknown flag");
-  TickHead head{.wants_ack = (flags & tick_wants_ack) != 0, .asks = (flags & tick_asks) != 0};
+  TickHead head{.wants_ack = (flags & tick_wants_ack) != 0,
+                .asks = (flags & tick_asks) != 0,
+                .is_fresh = (flags & tick_is_fresh) != 0};
   for (Duration* time : {&head.stamp, &head.heard, &head.since_heard})
     *time = std::chrono::microseconds{take_at_most(tick, latest_microsecond, "time")};
   head.received = take_at_most(tick, greatest_offset, "offset");

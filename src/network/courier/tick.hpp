@@ -14,6 +14,7 @@ inline constexpr std::size_t max_piece_bytes = 1090;
 struct TickHead {
   bool wants_ack = false;  // Soon, and not only with the next tick that goes anyway.
   bool asks = false;       // A tick is overdue, so whatever has not come is to be repeated.
+  bool is_fresh = false;   // It was not sent only to repeat or to acknowledge.
   Duration stamp{};        // The sender's clock, in whole microseconds. Each is above the last, and zero.
   Duration heard{};        // The highest stamp that has come from the other end, or zero.
   Duration since_heard{};

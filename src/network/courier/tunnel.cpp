@@ -82,6 +82,7 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
       throw DecodeError("a frame is of no known kind");
     deliver({call, static_cast<CallWord>(word)}, frame);
   });
+  is_on_stream_ = courier_.route().route() == Route::stream;
 }
 
 /// A deadline leaves time for one repair and seldom for two, so the first goes twice. The last chance is
