@@ -24,7 +24,24 @@ std::string spoken(Attendance state) {
   return name;
 }
 
+nlohmann::ordered_json commands_json(const std::optional<protocol::CommandCounts>& commands) {
+  if (!commands) return nullptr;
+  return {{"fresh", commands->fresh},        {"late", commands->late},
+          {"missing", commands->missing},    {"worst_age_ns", commands->worst_age.count()},
+          {"stopped", commands->is_stopped}, {"starved", is_starved(commands)}};
+}
+
 }  // namespace
+
+bool is_starved(const std::optional<protocol::CommandCounts>& commands) {
+  return commands && (commands->is_stopped || 9 * (commands->late + commands->missing) > commands->fresh);
+}
+
+std::string describe(const protocol::CommandCounts& commands) {
+  const std::uint64_t missed = commands.late + commands.missing;
+  return fmt::format("{}{} of {} missed, worst {}", commands.is_stopped ? "stopped, " : "", missed,
+                     missed + commands.fresh, operate::rough(commands.worst_age));
+}
 
 FleetReport report_on(client::Operator::Posts posts) {
   std::ranges::sort(posts.all, {}, [](const protocol::Post& post) {
@@ -43,9 +60,13 @@ FleetReport report_on(client::Operator::Posts posts) {
     if (post.clock_ahead && abs(*post.clock_ahead) >= abs(vehicle.clock_ahead.value_or(Duration{})))
       vehicle.clock_ahead = post.clock_ahead;
     vehicle.command_age = std::max(vehicle.command_age, post.command_age);
+    if (post.commands)
+      (vehicle.commands ? *vehicle.commands : vehicle.commands.emplace()).add(*post.commands);
     vehicle.posts.push_back(std::move(post));
   }
-  std::ranges::stable_sort(report.vehicles, {}, &Vehicle::state);
+  std::ranges::stable_sort(report.vehicles, {}, [](const Vehicle& vehicle) {
+    return std::pair{vehicle.state, !is_starved(vehicle.commands)};
+  });
   return report;
 }
 
@@ -79,6 +100,7 @@ nlohmann::ordered_json fleet_json(const FleetReport& report) {
          {"forced_by", vehicle.forced_by.empty() ? Json() : Json(vehicle.forced_by)},
          {"clock_ahead_ns", nanoseconds(vehicle.clock_ahead)},
          {"command_age_ns", nanoseconds(vehicle.command_age)},
+         {"commands", commands_json(vehicle.commands)},
          {"seats", std::move(seats)},
          {"ports", std::move(ports)}});
   }
@@ -89,7 +111,7 @@ nlohmann::ordered_json fleet_json(const FleetReport& report) {
 
 std::string fleet_text(const FleetReport& report) {
   const auto time = [](std::optional<Duration> span) { return span ? operate::rough(*span) : "-"; };
-  Table table{{"VEHICLE", "STATE", "FOR", "CLOCK", "LAST COMMAND", "SEATS AND PORTS"}};
+  Table table{{"VEHICLE", "STATE", "FOR", "CLOCK", "LAST COMMAND", "RECEIVED", "SEATS AND PORTS"}};
   std::map<Attendance, std::size_t> counts;
   for (const Vehicle& vehicle : report.vehicles) {
     ++counts[vehicle.state];
@@ -97,11 +119,14 @@ std::string fleet_text(const FleetReport& report) {
     table.add(
         {vehicle.name, spoken(vehicle.state) + (vehicle.forced_by.empty() ? "" : " by " + vehicle.forced_by),
          vehicle.state == Attendance::connected ? "-" : time(vehicle.away_for), time(vehicle.clock_ahead),
-         time(vehicle.command_age), posts.empty() ? "-" : fmt::format("{}", fmt::join(posts, " "))});
+         time(vehicle.command_age), vehicle.commands ? describe(*vehicle.commands) : "-",
+         posts.empty() ? "-" : fmt::format("{}", fmt::join(posts, " "))});
   }
   std::string text = operate::count_of(report.vehicles.size(), "vehicle");
   for (const char* joint = ":"; const auto& [state, count] : counts)
     text += fmt::format("{} {} {}", std::exchange(joint, ","), count, spoken(state));
+  if (const auto starved = std::ranges::count_if(report.vehicles, is_starved, &Vehicle::commands))
+    text += fmt::format("\nSTARVED: {} without fresh commands", operate::count_of(starved, "vehicle"));
   if (!report.unanswered.empty())
     text += fmt::format("\nINCOMPLETE: no leader answers for shard {}", fmt::join(report.unanswered, ", "));
   return text + '\n' + table.text(report.vehicles.size());

@@ -15,6 +15,7 @@ struct Vehicle {
   std::string forced_by;
   std::optional<Duration> clock_ahead;  // The furthest off.
   std::optional<Duration> command_age;  // The oldest of its posts', since each has a watchdog of its own.
+  std::optional<protocol::CommandCounts> commands;  // The sum of what it has lately reported at its seats.
   std::vector<protocol::Post> posts;
 };
 
@@ -22,6 +23,11 @@ struct FleetReport {
   std::vector<Vehicle> vehicles;  // Those that need attention come first.
   std::vector<ShardId> unanswered;
 };
+
+/// Its fail-safe is on, or over a tenth of its latest commands were late or missing.
+bool is_starved(const std::optional<protocol::CommandCounts>& commands);
+/// "stopped, 57 of 100 missed, worst 93ms"
+std::string describe(const protocol::CommandCounts& commands);
 
 FleetReport report_on(client::Operator::Posts posts);
 /// How many vehicles are in each state.

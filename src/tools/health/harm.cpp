@@ -266,8 +266,8 @@ operate::Objections harm_since(const Verdict& before, const Verdict& now,
   const Excuses excuses{before, now, shards};
   operate::Objections harm;
   for (const Trouble& trouble : now.troubles) {
-    // Nothing waits for a black box.
-    if (trouble.kind == Kind::black_box || excuses.cover(trouble)) continue;
+    // Nothing waits for a black box. And in a large fleet, some vehicle is always entering a dead spot.
+    if (trouble.kind == Kind::black_box || trouble.kind == Kind::starved || excuses.cover(trouble)) continue;
     const bool lasts = trouble.kind == Kind::quarantine || trouble.kind == Kind::halted;
     (lasts ? harm.lasting : harm.passing).push_back(trouble.text);
   }

@@ -6,6 +6,7 @@
 
 #include "base/code_advice.hpp"
 #include "base/text.hpp"
+#include "health/fleet.hpp"
 #include "health/limits.hpp"
 #include "health/wording.hpp"
 #include "operate/causes.hpp"
@@ -149,6 +150,20 @@ class Judge {
     for (const protocol::Overdue& overdue : status.standing.overdue) add_overdue(copy, overdue);
     add_budgets(copy, status);
     for (const protocol::InformedStanding& informed : status.standing.informed) add_informed(copy, informed);
+    add_starved(copy, status.fleet);
+  }
+
+  /// Commands that leave on time may still arrive late, and only the vehicle can tell.
+  void add_starved(Copy copy, const protocol::FleetStanding& fleet) {
+    const auto worst = std::ranges::find_if(
+        fleet.starved, [](const protocol::Post& post) { return is_starved(post.commands); });
+    if (worst == fleet.starved.end()) return;
+    add(copy, "",
+        {Kind::starved,
+         fmt::format("VEHICLES LACK FRESH COMMANDS: {} reports {}", worst->vehicle,
+                     describe(worst->commands.value())),
+         "`tagwarden fleet` names them all. Unless a budget is missed too, look at their radios, clocks and "
+         "processors."});
   }
 
   void add_cut_off(Copy copy, ShardId sender) {
@@ -336,10 +351,11 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{
-      "unreachable", "silent_worker", "halted",     "code",        "no_leader",   "quarantine", "device",
-      "clock",       "log_ahead",     "port_ahead", "stopped",     "no_room",     "commits",    "cut_off",
-      "overdue",     "budget_missed", "uninformed", "damaged_log", "copy_behind", "window_cut", "black_box"};
+  constexpr std::array names{"unreachable",   "silent_worker", "halted",  "code",        "no_leader",
+                             "quarantine",    "device",        "clock",   "log_ahead",   "port_ahead",
+                             "stopped",       "no_room",       "commits", "cut_off",     "overdue",
+                             "budget_missed", "uninformed",    "starved", "damaged_log", "copy_behind",
+                             "window_cut",    "black_box"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::black_box) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

@@ -31,6 +31,7 @@ enum class Kind : std::uint8_t {
   overdue,
   budget_missed,
   uninformed,
+  starved,
   damaged_log,
   copy_behind,
   window_cut,

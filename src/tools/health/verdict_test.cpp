@@ -77,6 +77,17 @@ TEST_F(VerdictTest, WhatPassesInAMomentIsHealthy) {
   EXPECT_THAT(kinds_at_nodes(), testing::IsEmpty());
 }
 
+TEST_F(VerdictTest, AVehicleThatStandsOrMissesManyCommandsIsTrouble) {
+  const auto report = [](protocol::CommandCounts counts) {
+    return
+        [counts](ShardStatus& leader) { leader.fleet.starved = {{.vehicle = "AGV-7", .commands = counts}}; };
+  };
+  expect_trouble(0, report({.is_stopped = true}), Kind::starved, "AGV-7 reports stopped");
+  expect_trouble(0, report({.fresh = 89, .late = 10, .missing = 1}), Kind::starved, "11 of 100 missed");
+  report({.fresh = 90, .late = 10})(status(0, 0));
+  EXPECT_TRUE(verdict().healthy());
+}
+
 TEST_F(VerdictTest, AShardAtItsQuotaSaysWhatItWaitsFor) {
   const auto fill = [](ShardStatus& leader) {
     leader.stored_bytes = leader.quota_bytes = 1024;

@@ -88,6 +88,16 @@ void expose(Exposition& out, const Labels& shard, const protocol::FleetStanding&
             in_seconds(fleet.worst_clock));
   out.gauge("fleet_command_age_seconds", "Of the connected vehicle whose last command is oldest.", shard,
             in_seconds(fleet.oldest_command));
+  for (const auto& [outcome, count] : {std::pair{"fresh", fleet.commands.fresh},
+                                       {"late", fleet.commands.late},
+                                       {"missing", fleet.commands.missing}}) {
+    out.gauge("fleet_recent_commands", "As roamers have reported them in the last two seconds.",
+              {shard.front(), {"outcome", outcome}}, count);
+  }
+  out.gauge("fleet_arrival_age_seconds", "The worst of those commands, when it was read.", shard,
+            in_seconds(fleet.commands.worst_age));
+  out.gauge("fleet_stopped_seats", "Those whose roamer reports that its fail-safe is on.", shard,
+            fleet.stopped);
   std::set<std::string_view> named;
   for (const protocol::Post& post : fleet.silent) {
     if (!named.insert(post.vehicle).second) continue;

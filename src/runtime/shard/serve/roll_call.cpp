@@ -142,7 +142,12 @@ protocol::FleetStanding RollCall::summary() const {
     for (const Seen* seen : told) out.push_back(describe(*seen));
   };
   tell_worst(silent, &Seen::away_for, sum.silent);
-  tell_worst(starved, &Seen::missed, sum.starved);
+  tell_worst(
+      starved,
+      [](const Seen* seen) {
+        return std::pair{seen->commands.value().is_stopped, seen->missed()};
+      },
+      sum.starved);
   return sum;
 }
 

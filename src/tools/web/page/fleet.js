@@ -10,9 +10,17 @@ const labels = [...document.querySelectorAll("#fleet th")].map((heading) => head
 const spoken = (state) => state.replace("_", " ");
 const span = (ns) => duration(ns === null ? null : ns / 1e6);
 
+function received(commands) {
+  if (commands === null) return span(null);
+  const missed = commands.late + commands.missing;
+  const text = `${commands.stopped ? "stopped, " : ""}${count(missed)} of ${count(missed + commands.fresh)} missed`;
+  return commands.starved ? html("span", { class: "pill bad" }, text) : text;
+}
+
 function row(vehicle) {
   const posts = [...vehicle.seats.map(({ pool, seat }) => `${pool}:${seat}`), ...vehicle.ports.map(({ port }) => port)];
-  const cells = [span(vehicle.for_ns), span(vehicle.clock_ahead_ns), span(vehicle.command_age_ns), posts.join(", ")];
+  const cells = [span(vehicle.for_ns), span(vehicle.clock_ahead_ns), span(vehicle.command_age_ns),
+    received(vehicle.commands), posts.join(", ")];
   return html("tr", {},
     html("td", {}, html("b", {}, vehicle.name)),
     html("td", {}, html("span", { class: `pill ${tones[vehicle.state]}` }, spoken(vehicle.state)),
