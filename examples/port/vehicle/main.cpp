@@ -19,7 +19,7 @@ class Squad {
   // Otherwise the nodes' threads on this host would take its processor, even while others are idle.
   Squad() { std::ignore = thread_.make_realtime(); }
 
-  [[nodiscard]] bool is_full() const { return members_.size() == 75; }
+  [[nodiscard]] bool is_full() const { return members_.size() == 200; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
     const std::scoped_lock adding(billing_, driving_);
@@ -27,7 +27,7 @@ class Squad {
     member.connecting = std::jthread{[this, &terminal, duty, &member] {
       auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, member.task);
       const std::scoped_lock lock(billing_, driving_);
-      if (connected_++ == 0) tell_driver({{"origin", vehicle->origin()}});
+      if (connected_++ == 0) tell_driver({{"origin", origin_ = vehicle->origin()}});
       vehicle->retire(retirements_);
       member.vehicle = std::move(vehicle);
       member.task.wake();
@@ -48,17 +48,19 @@ class Squad {
     has_stopped_ = true;
   }
 
-  void sum_up(Figures& figures, DecisionCounts& all) {
+  void sum_up(Figures& figures, DecisionCounts& all, std::vector<std::vector<Stretch>>& stretches) {
     clerk_.join();
     const std::scoped_lock lock(driving_);
     for (const Member& member : members_) {
-      if (member.vehicle) member.vehicle->sum_up(figures_);
+      if (member.vehicle) member.vehicle->sum_up(figures_, stretches_);
     }
+    stretches.insert(stretches.end(), stretches_.begin(), stretches_.end());
     for (const auto& [name, count] : figures_) figures[name] += count;
     figures["never_connected"] += members_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
       Decisions& sum = all[number];
-      sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands};
+      sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands,
+             sum.datagrams + own.datagrams};
     }
   }
 
@@ -76,13 +78,21 @@ class Squad {
     return !has_stopped_ && member.vehicle ? member.vehicle->drive() : tw::forever;
   }
 
+  tw::Duration count_datagrams() {
+    const std::scoped_lock lock(driving_);
+    const std::uint64_t before = std::exchange(datagrams_, thread_.datagrams());
+    const tw::Time now = std::chrono::system_clock::now().time_since_epoch() - origin_;
+    if (connected_ > 0 && !has_stopped_) decisions_[now / tick].datagrams += datagrams_ - before;
+    return tick;
+  }
+
   void bill() {
     const std::scoped_lock lock(billing_);
     for (Member& member : members_) {
       if (!member.vehicle || !member.vehicle->bill(member.vehicle->now())) continue;
       std::unique_lock pause(driving_);
       const std::unique_ptr<Hosted> retired = std::move(member.vehicle);
-      retired->sum_up(figures_);
+      retired->sum_up(figures_, stretches_);
       pause.unlock();
       tell_driver({{"left", retired->name()}});
     }
@@ -91,13 +101,17 @@ class Squad {
   tw::ClientThread thread_;
   DecisionCounts decisions_;
   Figures figures_;
+  std::vector<std::vector<Stretch>> stretches_;  // For each vehicle.
   std::size_t connected_ = 0;
+  tw::Duration origin_{};
+  std::uint64_t datagrams_ = 0;
   bool has_stopped_ = false;
   // A change of the vehicles or their duties takes both.
   std::mutex driving_;
   std::mutex billing_;
   std::map<std::string, tw::Time> retirements_;
   std::deque<Member> members_;
+  tw::ClientTask counter_{thread_, [this] { return count_datagrams(); }};
   std::jthread clerk_{[this](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) bill();
   }};
@@ -118,11 +132,12 @@ void serve(const Terminal& terminal, std::list<Squad>& squads) {
 nlohmann::json sum_up(std::list<Squad>& squads) {
   Figures figures;
   DecisionCounts decisions;
+  std::vector<std::vector<Stretch>> stretches;
   for (Squad& squad : squads) squad.stop();
-  for (Squad& squad : squads) squad.sum_up(figures, decisions);
-  nlohmann::json all{{"figures", figures}, {"decisions", nlohmann::json::array()}};
+  for (Squad& squad : squads) squad.sum_up(figures, decisions, stretches);
+  nlohmann::json all{{"figures", figures}, {"stretches", stretches}, {"decisions", nlohmann::json::array()}};
   for (const auto& [number, got] : decisions)
-    all["decisions"].push_back({number, got.on_time, got.received, got.commands});
+    all["decisions"].push_back({number, got.on_time, got.received, got.commands, got.datagrams});
   return all;
 }
 
