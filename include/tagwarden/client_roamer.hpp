@@ -86,6 +86,8 @@ class RawRoamer {
 
   /// Handles the commands and seats that have come. Call it about every millisecond.
   void poll();
+  /// For a ClientTask::FetchAhead. At depth 0 the roamer's own bytes are read.
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const;
   /// As Watchdog::stop_all, so any thread or a signal handler may call it.
   bool stop(Duration patience);
 

@@ -43,11 +43,17 @@ class Hosted {
   /// All the processes share one host, and so its clock.
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
 
-  /// Returns how long until it has a reading.
-  tw::Duration drive() {
-    // With so many on the thread, none of it is in the cache.
+  /// As a ClientTask::FetchAhead.
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const {
+    if (depth == 1) logbook_.fetch_ahead();
+    if (depth > 0) return vehicle_.roamer().fetch_ahead(depth - 1);
     for (std::size_t at = 0; at < sizeof *this; at += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
+    return true;
+  }
+
+  /// Returns how long until it has a reading.
+  tw::Duration drive() {
     const tw::Time now = this->now();
     vehicle_.drive(now);
     for (const Spell& fault : duty_.faults) {

@@ -54,6 +54,8 @@ class Logbook {
     stretches_[seat->stretch].last = number;
   }
 
+  void fetch_ahead() const { __builtin_prefetch(stretches_.empty() ? nullptr : &stretches_.back()); }
+
   /// The nodes' report says at which tags a seat was informed.
   [[nodiscard]] const std::vector<Stretch>& stretches() const { return stretches_; }
 

@@ -66,16 +66,25 @@ class Squad {
 
  private:
   struct Member {
-    explicit Member(Squad& squad) : task(squad.thread_, [this, &squad] { return squad.drive(*this); }) {}
+    explicit Member(Squad& squad)
+        : task(
+              squad.thread_, [this, &squad] { return squad.drive(*this); },
+              [this, &squad](unsigned depth) { return squad.fetch_ahead(*this, depth); }) {}
 
-    tw::ClientTask task;
     std::unique_ptr<Hosted> vehicle;  // From when it has connected until it is retired.
+    tw::ClientTask task;
     std::jthread connecting;
   };
 
   tw::Duration drive(const Member& member) {
     const std::scoped_lock lock(driving_);
     return !has_stopped_ && member.vehicle ? member.vehicle->drive() : tw::forever;
+  }
+
+  bool fetch_ahead(const Member& member, unsigned depth) {
+    if (depth == 0) __builtin_prefetch(&member.vehicle);
+    const std::scoped_lock lock(driving_);
+    return depth == 0 || (member.vehicle && member.vehicle->fetch_ahead(depth - 1));
   }
 
   tw::Duration count_datagrams() {

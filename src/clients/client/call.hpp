@@ -19,6 +19,8 @@ class Call {
     /// A DecodeError from here closes it.
     std::function<void(ByteView frame)> frame;
     std::function<void(const std::string& cause)> closed;
+    /// As fetch_ahead.hpp says, for what `frame` will use.
+    std::function<bool(unsigned depth)> fetch_ahead = nullptr;
   };
 
   Call() = default;
@@ -42,6 +44,8 @@ class Call {
     append(outgoing(), frame);
     flush();
   }
+  /// As fetch_ahead.hpp says, for what that will use. Its first line has come already.
+  [[nodiscard]] virtual bool fetch_ahead(unsigned /*depth*/) const { return false; }
   /// For a takeover, which leaves no time to repair a loss.
   virtual void double_next_datagrams() {}
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "base/prefetch.hpp"
+#include "client/fetch_ahead.hpp"
 #include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_age.hpp"
@@ -45,7 +45,8 @@ class DelayLine {
 
   [[nodiscard]] bool delays() const { return radio_.delay + radio_.jitter > Duration{}; }
   [[nodiscard]] Duration due() const { return due_; }
-  void fetch_ahead() const { prefetch<4>(packets_.begin()); }
+  /// Starts fetching the first of its bytes, and the room for more.
+  void fetch_ahead(std::size_t first, std::size_t more) const { prefetch_ends(packets_, first, more); }
 
  private:
   struct Head {

@@ -49,7 +49,7 @@ std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, SeatsInCommon
   std::unique_lock lock = seat->enter();
   seat->wait(lock, [&] { return seat->taken_.has_value(); });
   lock.unlock();
-  Layout layout = seat->look_up(first);
+  Layout layout = seat->look_up(first, seat->source_);
   first.run([&] {
     const std::scoped_lock held(seat->mutex_);
     seat->layout_ = std::move(layout);
@@ -75,9 +75,11 @@ HeldSeat::~HeldSeat() {
     review_.reset();
     link_.reset();
   });
+  core_.give_up();
+  common_.dropped += core_.take_dropped();
 }
 
-HeldSeat::Layout HeldSeat::look_up(Hub& hub) const {
+HeldSeat::Layout HeldSeat::look_up(Hub& hub, Source& source) const {
   const Seat& seat = taken_.value().seat.value();
   const auto find = [&](const TypedBank& bank) {
     const std::string name = seat.name_of(bank.name);
@@ -86,11 +88,10 @@ HeldSeat::Layout HeldSeat::look_up(Hub& hub) const {
     if (found.ports.size() != 1) throw ClientError(name + " is not one port");
     return found;
   };
-  Layout layout;
-  protocol::Ports commands = find(common_.commands);
-  layout.commands = commands.ports.front();
-  layout.source = {layout.commands.name, 0,
-                   std::make_shared<const Schema>(std::move(commands.schemas[layout.commands.schema]))};
+  const protocol::Ports commands = find(common_.commands);
+  const protocol::PortEntry& output = commands.ports.front();
+  source = {output.name, 0, std::make_shared<const Schema>(commands.schemas[output.schema])};
+  Layout layout{.shard = output.shard, .commander = output.federate, .channel = output.channel};
   for (const TypedBank& bank : common_.ports) {
     const protocol::PortEntry port = find(bank).ports.front();
     if (port.ingress == protocol::Ingress::no) throw ClientError(port.name + " is not an ingress port");
@@ -171,10 +172,10 @@ const Received* HeldSeat::take_command() {
   if (!has_one && failure_) std::rethrow_exception(failure_);
   has_news_.store(core_.unread_bytes() > 0 || failure_, std::memory_order_relaxed);
   if (!has_one) return nullptr;
-  command_.source = &layout_.source;
+  command_.source = &source_;
   if (releases_) {
     const Time now = std::chrono::system_clock::now().time_since_epoch() - origin_;
-    releases_->record({layout_.commands.shard, layout_.commands.federate, command_.tag.time, now});
+    releases_->record({layout_.shard, layout_.commander, command_.tag.time, now});
   }
   return &command_;
 }
@@ -211,17 +212,45 @@ void HeldSeat::sign_off(Sign why) {
   }
 }
 
+bool HeldSeat::fetch_ahead(unsigned depth) const {
+  if (depth == 0) {
+    prefetch_between(this, &hub_);
+    return true;
+  }
+  if (!thread_.is_this_one()) return false;
+  if (has_news_) {
+    prefetch(command_.payload.data());
+    return false;
+  }
+  if (depth > 1) return call_ != nullptr && call_->fetch_ahead(depth - 2);
+  core_.fetch_for_readings();
+  prefetch(call_);
+  return true;
+}
+
+bool HeldSeat::fetch_for_arrival(unsigned depth) const {
+  if (depth == 0) return fetch_ahead(depth);
+  const std::scoped_lock lock(mutex_);
+  core_.fetch_for_commands();
+  prefetch(&common_.options.on_arrival);
+  return false;
+}
+
 void HeldSeat::connect(ShardId shard) {
+  call_ = nullptr;
   link_ = hub_->link_to(shard,
                         {.connected = [this](const protocol::ShardStatus&) { greet(); },
                          .reply = [this](const protocol::Reply& reply) { on_reply(reply); },
-                         .messages = [this](ByteView frame) { on_tick(frame); }},
+                         .messages = [this](ByteView frame) { on_tick(frame); },
+                         .lost = [this] { call_ = nullptr; },
+                         .fetch_ahead = [this](unsigned depth) { return fetch_for_arrival(depth); }},
                         Carrier::line);
   review_.emplace(thread_.io, [this] { review(); }).set(between_reviews);
 }
 
 /// All goes in one flight, so that a takeover costs no round trip.
 void HeldSeat::greet() {
+  call_ = link_->leader();
   const std::scoped_lock lock(mutex_);
   if (is_closed_ || (failure_ && !is_closing_)) return;
   core_.on_connected();
@@ -236,24 +265,23 @@ void HeldSeat::greet() {
 }
 
 void HeldSeat::subscribe() {
-  if (layout_.ports.empty() || link_->leader() == nullptr) return;
+  if (layout_.ports.empty() || call_ == nullptr) return;
   link_->send(
-      protocol::Subscribe{.channels = {layout_.commands.channel},
+      protocol::Subscribe{.channels = {layout_.channel},
                           .cursor = core_.cursor(),
                           .ticket = protocol::Ticket{pool_, common_.options.holder, taken_->seat->since},
                           .packed = true});
-  link_->leader()->set_deadline(common_.options.schedule.deadline);
+  call_->set_deadline(common_.options.schedule.deadline);
 }
 
 void HeldSeat::send_readings() {
-  Call* const call = link_->leader();
-  if (call == nullptr || failure_ || is_closing_) return;
+  if (call_ == nullptr || failure_ || is_closing_) return;
   const Duration now = steady_time();
-  if (now - longest_silence > call->unanswered_since()) return;
+  if (now - longest_silence > call_->unanswered_since()) return;
   if (now >= report_at_) report(now);
   // The node asks for readings that are overdue.
   for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
-    call->send_by(frame, is_signing_off_ ? net::as_soon_as_may_be : forever);
+    call_->send_by(frame, is_signing_off_ ? net::as_soon_as_may_be : forever);
   if (const std::uint64_t dropped = core_.take_dropped()) common_.dropped += dropped;
 }
 
@@ -264,8 +292,7 @@ void HeldSeat::on_tick(ByteView frame) {
   const bool has_commands = !is_receipt && core_.on_commands(frame);
   if (has_commands) has_news_.store(true, std::memory_order_relaxed);
   if (core_.has_unsent()) send_readings();
-  if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true))
-    link_->leader()->pause(true);
+  if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true)) call_->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();
   if (has_commands && common_.options.on_arrival) common_.options.on_arrival();
@@ -328,9 +355,9 @@ void HeldSeat::review() {
   core_.drop_stale(steady_time());
   common_.dropped += core_.take_dropped();
   if (is_promising_ && taken_) promise_silence();
-  if (link_->leader() == nullptr) return;
+  if (call_ == nullptr) return;
   if (core_.has_unsent() || steady_time() - between_reviews > report_at_) send_readings();
-  if (is_paused_ && core_.unread_bytes() <= most_unread_bytes / 2) link_->leader()->pause(is_paused_ = false);
+  if (is_paused_ && core_.unread_bytes() <= most_unread_bytes / 2) call_->pause(is_paused_ = false);
 }
 
 /// Nobody waits for the seat while its ports are looked up, or until the program next polls.
@@ -358,7 +385,7 @@ void HeldSeat::report(Duration now) {
   protocol::TellCommands told{tally_.take(time)};
   told.since_last.is_stopped =
       common_.is_stopped && (tally_.has_begun() || time - first_tag_.time > time_to_get_under_way);
-  link_->leader()->send_by(to_bytes(protocol::Request{told}), forever);
+  call_->send_by(to_bytes(protocol::Request{told}), forever);
   link_->ping();
   tell_clock();
 }
@@ -389,24 +416,24 @@ void HeldSeat::begin_to_cross() {
 
 void HeldSeat::cross(Hub& successor) {
   const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
-  const Layout found = look_up(successor);
+  Source same;
+  const Layout found = look_up(successor, same);
   const std::vector<Index> starts = successor.end_of(successor.topology().generation - 1, {}).next_starts;
   hub_->run([&] {
     const std::scoped_lock lock(mutex_);
     if (is_closing_) return;
     const auto told =
-        std::ranges::find(change.sessions, layout_.commands.shard, &protocol::GenerationEnd::Session::shard);
+        std::ranges::find(change.sessions, layout_.shard, &protocol::GenerationEnd::Session::shard);
     if (!core_.is_saved()) core_.on_opened(told == change.sessions.end() ? 0 : told->saved);
     std::map<std::uint32_t, std::uint32_t> renumbered;
     for (std::size_t port = 0; port < found.ports.size(); ++port)
       renumbered[layout_.ports[port].federate] = found.ports[port].federate;
-    core_.move_to(renumbered, {starts.at(found.commands.shard)});
-    layout_.ports = found.ports;
-    layout_.commands = found.commands;
+    core_.move_to(renumbered, {starts.at(found.shard)});
+    layout_ = found;
     releases_.reset();
     hub_.move_to(successor);
     is_crossing_ = false;
-    connect(found.commands.shard);
+    connect(found.shard);
     changed_.notify_all();
   });
 }

@@ -50,10 +50,9 @@ class HeldSeat {
   bool try_add(std::size_t port, ByteView payload, Tag tag, Tag next);
   /// Sends what the calls above have added.
   void flush();
+  [[nodiscard]] bool has_news() const { return has_news_.load(std::memory_order_relaxed); }
   /// It lasts until the next call. Null if there is none.
-  const Received* next_command() {
-    return has_news_.load(std::memory_order_relaxed) ? take_command() : nullptr;
-  }
+  const Received* next_command() { return has_news() ? take_command() : nullptr; }
   /// How the watchdog has judged that command.
   void count_command(Duration age, bool is_fresh);
   void begin_sign_off(Sign why);
@@ -63,6 +62,8 @@ class HeldSeat {
   void sign_off(Sign why);
 
   [[nodiscard]] Time since() const { return tenure_; }
+  /// As fetch_ahead.hpp says, for what the roamer will do next.
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const;
 
  private:
   struct Port {
@@ -73,20 +74,22 @@ class HeldSeat {
   /// Where the seat is, in one generation of the plan.
   struct Layout {
     boost::container::small_vector<Port, 4> ports;
-    protocol::PortEntry commands;
-    Source source;
+    ShardId shard = 0;
+    std::uint32_t commander = 0;  // The federate,
+    std::uint32_t channel = 0;    // and its output.
   };
 
   HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool);
 
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
-  [[nodiscard]] Layout look_up(Hub& hub) const;
+  [[nodiscard]] Layout look_up(Hub& hub, Source& source) const;
   /// Throws if the seat is lost first, or the timeout passes.
   void wait(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
   const Received* take_command();
   void add_promise(const Port& port, Tag next);
 
   // These run on the hub's thread.
+  [[nodiscard]] bool fetch_for_arrival(unsigned depth) const;
   void connect(ShardId shard);
   void greet();
   void subscribe();
@@ -116,6 +119,7 @@ class HeldSeat {
   IoThread& thread_;
   SeatsInCommon& common_;
   std::unique_ptr<LeaderLink> link_;
+  Call* call_ = nullptr;  // The link's, to its leader.
   Time tenure_{};
   Tag first_tag_;
   SeatCore core_;
@@ -125,13 +129,14 @@ class HeldSeat {
   std::shared_ptr<SharedReleases> releases_;
   std::chrono::nanoseconds origin_;
   Layout layout_;
-
+  // The rest.
   FollowedHub hub_;
   const std::string pool_;
   const std::string session_;
   const std::uint64_t holder_ = random_number();
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::condition_variable changed_;
+  Source source_;
   std::optional<protocol::SeatTaken> taken_;
   bool is_promising_ = true;
   bool is_signing_off_ = false;

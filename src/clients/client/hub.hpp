@@ -45,6 +45,13 @@ class Hub {
     return clock_;
   }
 
+  /// Starts fetching what `latest().clock()` uses.
+  void fetch_clock() const {
+    prefetch(&home_);
+    prefetch_all(&clock_);
+    prefetch(&next_);
+  }
+
   /// Throws ClientError for a certificate that the nodes would refuse an operator's requests from.
   void require_operator() const;
 

@@ -2,6 +2,9 @@
 
 #include <sys/epoll.h>
 
+#include <boost/container/static_vector.hpp>
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "courier/gathering.hpp"
 #include "trust/thread_state.hpp"
 
@@ -14,6 +17,8 @@ constexpr Duration longest_run_of_handlers = std::chrono::milliseconds{1};
 /// thread goes on looking by itself.
 constexpr std::size_t clients_for_idle_turn = 8;
 constexpr std::size_t most_sockets_in_turn = 512;
+/// What they use must fit in the second-level cache.
+constexpr std::size_t members_in_batch = 32;
 
 }  // namespace
 
@@ -80,19 +85,18 @@ bool IoThread::turn() {
 bool IoThread::serve_stirred() {
   if (stirred_.empty()) return false;
   const Duration now = steady_now().time_since_epoch();
-  for (const Member* fetched = nullptr; !stirred_.empty();) {
-    Member& member = stirred_.front();
-    stirred_.pop_front();
-    if (fetched != &member) {
-      prefetch<Member::head_bytes / cache_line_bytes>(&member);
-      member.fetch_ahead(now);
+  while (!stirred_.empty()) {
+    boost::container::static_vector<const Member*, members_in_batch> batch;
+    for (auto next = stirred_.begin(); next != stirred_.end() && batch.size() < members_in_batch; ++next)
+      batch.push_back(&*next);
+    std::size_t left = batch.size();
+    for (unsigned depth = 0; !batch.empty(); ++depth)
+      boost::remove_erase_if(batch, [&](const Member* member) { return !member->fetch_ahead(depth, now); });
+    for (; left > 0 && !stirred_.empty(); --left) {
+      Member& member = stirred_.front();
+      stirred_.pop_front();
+      member.take_turn(std::exchange(member.has_datagrams_, false));
     }
-    if (auto next = stirred_.begin(); next != stirred_.end()) {
-      fetched = &*next;
-      if (++next != stirred_.end()) prefetch<Member::head_bytes / cache_line_bytes>(&*next);
-      fetched->fetch_ahead(now);
-    }
-    member.take_turn(std::exchange(member.has_datagrams_, false));
   }
   return true;
 }

@@ -10,9 +10,9 @@
 #include <map>
 #include <thread>
 
-#include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "client/alarm.hpp"
+#include "client/fetch_ahead.hpp"
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/tunnel.hpp"
@@ -33,12 +33,9 @@ class IoThread {
   /// A tunnel or a task.
   class Member : public Hook {
    public:
-    /// The thread fetches this much of each two turns ahead.
-    static constexpr std::size_t head_bytes = 13 * cache_line_bytes;
-
     virtual ~Member() = default;
-    /// Starts fetching what else its turn will use, one turn ahead.
-    virtual void fetch_ahead(Duration now) const = 0;
+    /// As fetch_ahead.hpp says, for what its next turn will use. The first lines of it have come already.
+    [[nodiscard]] virtual bool fetch_ahead(unsigned depth, Duration now) const = 0;
     /// `has_datagrams` says that its socket may have some, all of which it must read.
     virtual void take_turn(bool has_datagrams) = 0;
 

@@ -146,6 +146,15 @@ bool LeaderLink::has_young_call() const {
   });
 }
 
+bool LeaderLink::fetch_ahead(unsigned depth) const {
+  if (depth == 0) {
+    prefetch_all(this);
+    return true;
+  }
+  if (depth == 1 && leader_) prefetch(&copies_[*leader_]);
+  return handlers_.fetch_ahead && handlers_.fetch_ahead(depth - 1);
+}
+
 void LeaderLink::tick() {
   if (nodes_version_ != topology_.nodes_version) follow_nodes();
   if (topology_.outdated) {
@@ -261,7 +270,10 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   if (as_spare) target.spare_number = dialled_;
   (as_spare ? target.spare : target.connection) =
       options_.tunnels != nullptr
-          ? options_.tunnels->call(target.node, shard_, {on_frame, on_closed}, options_.carrier)
+          ? options_.tunnels->call(
+                target.node, shard_,
+                {on_frame, on_closed, [this](unsigned depth) { return fetch_ahead(depth); }},
+                options_.carrier)
           : std::make_unique<Connection>(io_, topology_.address_of(target.node),
                                          protocol::ShardPurpose{shard_}, topology_.credentials, &topology_,
                                          Call::Handlers{on_frame, on_closed});

@@ -81,6 +81,8 @@ class LeaderLink {
     std::function<void(const ClockSample&)> clock;
     /// While it says so the owner awaits nothing, so the leader's silence does not count and needs no ping.
     std::function<bool()> is_idle;
+    /// As fetch_ahead.hpp says, for what `messages` will use.
+    std::function<bool(unsigned depth)> fetch_ahead;
   };
 
   LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
@@ -138,6 +140,7 @@ class LeaderLink {
   [[nodiscard]] Instant clock_due() const;
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
   void await_silence(Instant now, Duration silence);
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const;
   void tick();
   void search_sparingly(bool guesses);
   void follow_nodes();

@@ -12,6 +12,7 @@ using net::Route;
 constexpr int client_buffer_bytes = 2 << 20;
 /// More than the socket holds.
 constexpr int most_reads = 4096;
+constexpr std::size_t usual_tick_bytes = 768;
 constexpr Duration between_reopenings = 20ms;
 
 /// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
@@ -51,6 +52,17 @@ class NodeTunnel::TunnelledCall final : public Call {
     state_->line->send(frame, arrive_by);
     if (tunnel_->tunnel_) tunnel_->ticks_at_ = Duration{};
     tunnel_->thread_.stir(*tunnel_);
+  }
+
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const override {
+    if (depth == 0) {
+      prefetch<2>(tunnel_.get());
+      prefetch(&tunnel_->topology_);
+      prefetch_all(state_.get());
+    } else if (state_->line) {
+      state_->line->fetch_ahead();
+    }
+    return depth == 0;
   }
 
   void double_next_datagrams() override {
@@ -301,14 +313,36 @@ void NodeTunnel::pump_soon() {
   thread_.stir(*this);
 }
 
-void NodeTunnel::fetch_ahead(Duration now) const {
-  const bool only_passes =
-      arriving_.due() > now && (leaving_.due() <= now || has_datagrams()) && arriving_.delays();
-  if (leaving_.due() <= now) leaving_.fetch_ahead();
-  if (arriving_.due() <= now || has_datagrams()) arriving_.fetch_ahead();
-  if (only_passes) return;
-  for (const auto& [number, call] : calls_) prefetch_all(call.get());
-  if (node_) prefetch(&node_->lapsed);
+bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
+  if (depth == 0) {
+    prefetch_between(reinterpret_cast<const char*>(this) - 1,
+                     &heard_at_);  // Its count of owners comes before it.
+    return true;
+  }
+  const bool receives = arriving_.due() <= now || (has_datagrams() && !arriving_.delays());
+  const bool writes = ticks_at_ <= now;
+  if (depth == 1) {
+    leaving_.fetch_ahead(leaving_.due() <= now ? usual_tick_bytes : 0, writes ? usual_tick_bytes : 0);
+    arriving_.fetch_ahead(arriving_.due() <= now ? usual_tick_bytes : 0,
+                          has_datagrams() ? usual_tick_bytes / 4 : 0);
+    if (!receives && !writes) return false;
+    prefetch_between(&heard_at_, reinterpret_cast<const char*>(&tunnel_) + net::Tunnel::tick_bytes);
+    prefetch(&topology_);  // Beside it is whether there is a tunnel.
+    return true;
+  }
+  if (depth == 2 && node_) prefetch(&node_->lapsed);
+  bool has_more = false;
+  for (const auto& [number, call] : calls_) {
+    if (depth == 2) {
+      prefetch(reinterpret_cast<const char*>(call.get()) - 1);
+      prefetch_all(call.get());
+      has_more = receives;
+    } else if (call->line && call->handlers.fetch_ahead) {
+      if (depth == 3) call->line->fetch_ahead();
+      has_more |= call->handlers.fetch_ahead(depth - 3);
+    }
+  }
+  return has_more;
 }
 
 void NodeTunnel::take_turn(bool has_datagrams) {

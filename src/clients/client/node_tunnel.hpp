@@ -57,7 +57,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void close_call(std::uint32_t number, const std::string& cause);
 
   void pump_soon();
-  void fetch_ahead(Duration now) const override;
+  [[nodiscard]] bool fetch_ahead(unsigned depth, Duration now) const override;
   void take_turn(bool has_datagrams) override;
   void write_packets(Duration now);
   void write_ticks(Duration now);
@@ -76,13 +76,14 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   bool ended_ = false;
   Duration writes_at_ = forever;
   Duration ticks_at_ = forever;
-  Instant heard_at_ = steady_now();
-  Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
-  std::shared_ptr<const trust::Peer> node_;
   Alarm alarm_{thread_.io, [this] { thread_.stir(*this); }};
   BadRadio radio_;
   DelayLine leaving_;
   DelayLine arriving_;
+  // And then what each tick needs.
+  Instant heard_at_ = steady_now();
+  Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
+  std::shared_ptr<const trust::Peer> node_;
   boost::container::small_flat_map<std::uint32_t, std::shared_ptr<CallState>, 3> calls_;
   std::optional<net::Tunnel> tunnel_;
 

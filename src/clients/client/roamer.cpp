@@ -104,6 +104,29 @@ class RawRoamer::Journey {
     stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
   }
 
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const {
+    if (depth == 0) {
+      prefetch_all(this);
+      return true;
+    }
+    if (stays_.empty()) return false;
+    if (depth == 1) {
+      prefetch<3>(&stays_.front());
+      prefetch<3>(&stays_.back());
+      prefetch(promised_.data());
+      return true;
+    }
+    bool has_more = false;
+    for (const Stay& stay : stays_) {
+      if (!stay.seat || stay.watch == nullptr) continue;
+      has_more |= stay.seat->fetch_ahead(depth - 2);
+      if (depth < 3 || !stay.seat->has_news()) continue;
+      has_more |= depth == 3;
+      fetch_for_command(*stay.watch, depth - 3);
+    }
+    return has_more;
+  }
+
   bool stop(Duration patience) { return watchdog_.stop_all(patience); }
 
   const detail::HomeProcess home;
@@ -210,6 +233,16 @@ class RawRoamer::Journey {
     // An earlier program left this seat behind, and so may have left others.
     if (stay.seat->since() < started_) search_.ask_once();
     stay.seat->begin(promised_);
+  }
+
+  void fetch_for_command(const Watch& watch, unsigned depth) const {
+    if (depth > 0) {
+      return watchdog_.vigil_->show_memory(&watch - watches_.data(),
+                                           [](const auto*... parts) { (prefetch_all(parts), ...); });
+    }
+    prefetch<6>(watchdog_.vigil_.get());
+    prefetch(watch.latest.data());
+    client_.hub_->fetch_clock();
   }
 
   void read_commands(Stay& stay) {
@@ -324,6 +357,10 @@ void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
 void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
+bool RawRoamer::fetch_ahead(unsigned depth) const {
+  if (depth == 0) prefetch(encoded_.data());
+  return journey_->fetch_ahead(depth);
+}
 bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }
 void RawRoamer::poll() { journey_->poll(); }
 

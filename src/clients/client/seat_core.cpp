@@ -74,6 +74,13 @@ void SeatCore::drop_stale(Duration now) {
   });
 }
 
+void SeatCore::give_up() {
+  visit_and_remove(0,
+                   [this](const Item& item, ByteView /*payload*/) { dropped_ += item.has_payload ? 1 : 0; });
+  ever_sent_ = saved_;
+  on_connected();
+}
+
 bool SeatCore::write(Bytes& out, Time tenure, Duration now) {
   if (!was_opened_) return false;
   if (is_open_) drop_stale(now);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/fetch_ahead.hpp"
 #include "courier/flat_queue.hpp"
 #include "protocol/seat_frames.hpp"
 #include "tagwarden/client_subscription.hpp"
@@ -22,6 +23,8 @@ class SeatCore {
   void add(const protocol::ItemView& item, Duration stale_at);
   /// Keeps only the progress of the stale items that this connection has yet to carry.
   void drop_stale(Duration now);
+  /// The seat is gone, and what is not saved counts as dropped.
+  void give_up();
   /// How many readings have lost their payload since the last call.
   std::uint64_t take_dropped() { return std::exchange(dropped_, 0); }
   /// Appends a frame of what this connection has yet to carry, if there is any and it may go.
@@ -42,6 +45,13 @@ class SeatCore {
   /// Sets the tag and the payload, unless there is no command.
   bool take_command(Received& command);
 
+  /// These start fetching the memory that it has elsewhere.
+  void fetch_for_readings() const { prefetch_ends(items_, 0, usual_readings_bytes); }
+  void fetch_for_commands() const {
+    prefetch_ends(items_, 2 * usual_readings_bytes, 0);
+    prefetch_ends(commands_, 0, 2 * cache_line_bytes);
+  }
+
   [[nodiscard]] bool was_opened() const { return was_opened_; }
   [[nodiscard]] bool has_unsent() const { return sent_bytes_ < items_.size(); }
   [[nodiscard]] bool is_saved() const { return items_.empty(); }
@@ -50,6 +60,8 @@ class SeatCore {
   [[nodiscard]] std::size_t unread_bytes() const { return commands_.size(); }
 
  private:
+  static constexpr std::size_t usual_readings_bytes = 768;
+
   /// Its payload follows it in `items_`.
   struct Item {
     Tag tag;

@@ -6,8 +6,8 @@ namespace tw {
 /// For the thread alone.
 class ClientTask::Running final : public client::IoThread::Member {
  public:
-  Running(client::IoThread& thread, std::function<Duration()> step)
-      : thread_(thread), step_(std::move(step)) {}
+  Running(client::IoThread& thread, std::function<Duration()> step, FetchAhead fetch_ahead)
+      : thread_(thread), step_(std::move(step)), fetch_ahead_(std::move(fetch_ahead)) {}
 
   void start() {
     if (step_) alarm_.emplace(thread_.io, [this] { thread_.stir(*this); }).set({});
@@ -20,24 +20,31 @@ class ClientTask::Running final : public client::IoThread::Member {
   void stop() {
     alarm_.reset();
     step_ = nullptr;
+    fetch_ahead_ = nullptr;
     unlink();
   }
 
  private:
-  void fetch_ahead(Duration /*now*/) const override {}
+  [[nodiscard]] bool fetch_ahead(unsigned depth, Duration /*now*/) const override {
+    if (depth > 0) return fetch_ahead_ && fetch_ahead_(depth - 1);
+    prefetch_all(this);
+    return true;
+  }
   void take_turn(bool /*has_datagrams*/) override { alarm_->set(step_()); }
 
   client::IoThread& thread_;
   std::function<Duration()> step_;
+  FetchAhead fetch_ahead_;
   std::optional<client::Alarm> alarm_;
 };
 
-ClientTask::ClientTask(const ClientThread& thread, std::function<Duration()> step)
+ClientTask::ClientTask(const ClientThread& thread, std::function<Duration()> step, FetchAhead fetch_ahead)
     : thread_(thread.thread_),
       // A child of `fork` leaves it as it is.
-      running_(new Running(*thread_, std::move(step)), [home = thread_->home](const Running* running) {
-        if (home.is_this_one()) delete running;
-      }) {
+      running_(new Running(*thread_, std::move(step), std::move(fetch_ahead)),
+               [home = thread_->home](const Running* running) {
+                 if (home.is_this_one()) delete running;
+               }) {
   thread_->home.require("client thread");
   boost::asio::post(thread_->io, [running = running_] { running->start(); });
 }
