@@ -17,7 +17,8 @@ class CallBatch;
 class BatchTaker {
  public:
   virtual ~BatchTaker() = default;
-  virtual void take(CallBatch batch) = 0;
+  /// It leaves an empty one in its place, which may have memory to use again.
+  virtual void take(CallBatch& batch) = 0;
 };
 
 using SharedCount = std::shared_ptr<std::atomic<std::size_t>>;
@@ -73,16 +74,13 @@ class CallBatch {
   [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   [[nodiscard]] std::span<const Word> words() const { return words_; }
 
-  /// Returns all that it holds, and keeps its own memory unless that is much. One copy into memory of the
-  /// right size costs less than growing a batch in memory that another thread used last.
-  CallBatch take_all() {
+  /// It keeps its memory, unless that is much.
+  void clear() {
     constexpr std::size_t most_kept_bytes = std::size_t{256} << 10U;
-    if (bodies_.size() + words_.size() * sizeof(Word) > most_kept_bytes) return std::exchange(*this, {});
-    CallBatch all = *this;
+    if (bodies_.capacity() + words_.capacity() * sizeof(Word) > most_kept_bytes) *this = {};
     words_.clear();
     bodies_.clear();
     is_awaited_ = false;
-    return all;
   }
 
   /// `visit` gets each word and its body, in order.
@@ -107,20 +105,28 @@ class CallBatch {
 /// The batches that one thread is gathering, by their takers.
 class OpenBatches {
  public:
-  CallBatch& to(BatchTaker* taker) { return batches_[taker]; }
+  CallBatch& to(BatchTaker* taker) { return batches_[taker].open; }
   /// Returns whether there was anything.
   bool hand_over() {
     bool any = false;
-    for (auto& [taker, batch] : batches_) {
-      if (batch.words().empty()) continue;
-      taker->take(batch.take_all());
+    for (auto& [taker, each] : batches_) {
+      if (each.open.words().empty()) continue;
+      // One copy costs less than growing a batch in memory that another thread used last.
+      each.leaving = each.open;
+      each.open.clear();
+      taker->take(each.leaving);
       any = true;
     }
     return any;
   }
 
  private:
-  boost::container::flat_map<BatchTaker*, CallBatch> batches_;
+  struct ForTaker {
+    CallBatch open;
+    CallBatch leaving;
+  };
+
+  boost::container::flat_map<BatchTaker*, ForTaker> batches_;
 };
 
 }  // namespace tw::net

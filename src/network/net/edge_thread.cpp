@@ -488,6 +488,7 @@ void EdgeThread::send(Client& client, CallHead head, ByteView body) {
 void EdgeThread::send(Call& call, ByteView frame, Duration arrive_by) {
   if (!call.line) return send(*call.client, {call.number}, frame);
   if (call.client->held > max_unsent_bytes) return disconnect(*call.client, does_not_read);
+  prefetch(call.client->lapsed);
   call.line->send(frame, arrive_by);
   count_held(*call.client, call.counted_held, call.line->held());
   stir(call);

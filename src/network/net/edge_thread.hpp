@@ -165,7 +165,8 @@ class EdgeThread {
   Udp::socket socket_{loop_.io()};
   std::size_t buffer_bytes_ = 0;
   bool awaits_datagram_ = false;
-  DatagramReader reader_{64, Tunnel::max_datagram_bytes};
+  /// Spaced by a power of two, all their first bytes would compete for a few places in the cache.
+  DatagramReader reader_{64, Tunnel::max_datagram_bytes + 21 * cache_line_bytes};
   DatagramWriter writer_;
 
   std::atomic<std::size_t> tunnels_ = 0;

@@ -27,6 +27,7 @@ class Reading {
   Reading(std::vector<Channel> channels, const ShardSpec& spec);
 
   [[nodiscard]] const std::vector<Channel>& channels() const { return channels_; }
+  [[nodiscard]] bool wants(Channel channel) const { return wanted_[channel]; }
 
   /// Reads some more, no further than `last`. Thinned entries still hold its messages from `kept_from` on.
   Progress collect(storage::Log& log, Index last, std::optional<Index> kept_from, Bookmark& place,

@@ -90,6 +90,8 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
     if (until == Tag::never()) feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = request.ticket->since;
     feed.until = until;
+    feed.is_of_seat = true;
+    excerpts_.keep(feed.reading.channels());
   }
   const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
   const bool asks_its_place = durable != none && !request.cursor;
@@ -195,7 +197,37 @@ void Subscriptions::on_recalled(WorkerAddress from, const Recalled& answer, Dura
   if (!feed.unsent.empty()) feed.unsent.send(parts_.network, feed.client, feed.place.cursor, std::nullopt);
 }
 
+bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  history::Cursor& cursor = feed.place.cursor;
+  const Index from = cursor.index;
+  std::uint64_t read = 0;
+  std::uint64_t walked = 0;
+  for (Index entries_read = 0; cursor.index < head_ && walked < scanned_bytes_per_poll;
+       cursor = {cursor.index + 1}) {
+    if (read >= (entries_read < least_entries ? shared_bytes_per_poll : scanned_bytes_per_poll)) break;
+    const std::uint64_t read_before = read;
+    const SeatExcerpts::Excerpt* excerpt = excerpts_.of(cursor.index, read);
+    if (excerpt == nullptr) break;
+    entries_read += read > read_before ? 1 : 0;
+    walked += cache_line_bytes + excerpt->messages.size();
+    feed.place.seeking = false;
+    std::uint32_t taken = 0;
+    for (const SeatExcerpts::Excerpt::Message& each : excerpt->messages) {
+      if (!feed.reading.wants(each.channel) || ++taken <= cursor.taken ||
+          !feed.covers(each.channel, each.tag, cursor.index))
+        continue;
+      feed.unsent.add(each.channel, each.tag, excerpt->payload_of(each), {cursor.index, taken});
+      feed.last_tag = each.tag.time;
+      walked += cache_line_bytes + each.size;
+    }
+  }
+  scanned += read + walked;
+  return cursor.index != from;
+}
+
 Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  if (feed.is_of_seat && feed.durable == none && read_excerpts(feed, least_entries, scanned))
+    return feed.place.cursor.index < head_ ? Reading::Progress::more : Reading::Progress::waiting;
   // After a failover all are behind at once, and each for itself would never overtake the log.
   const Index from = feed.place.cursor.index;
   std::size_t bytes = 0;
@@ -379,6 +411,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   }
   gathering_.clear();
   end_feeds_of_past_holders();
+  excerpts_.review(now);
   return std::min(wake, send_heartbeats(now));
 }
 

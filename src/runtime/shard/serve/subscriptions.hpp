@@ -10,6 +10,7 @@
 #include "shard/serve/durable_places.hpp"
 #include "shard/serve/feed_writer.hpp"
 #include "shard/serve/recall.hpp"
+#include "shard/serve/seat_excerpts.hpp"
 
 namespace tw::shard {
 
@@ -52,6 +53,7 @@ class Subscriptions {
     std::optional<Tag> told_of_stop;
     bool answered = true;  // It has been told where it starts.
     FeedWriter unsent;
+    bool is_of_seat = false;
     bool in_step = false;
     bool awaits_heartbeat = false;  // It is in `heartbeats_`.
     std::uint64_t pass = 0;         // The last pass that it took part in,
@@ -113,6 +115,8 @@ class Subscriptions {
   void seek_earliest_lender(Feed& feed) const;
   /// Reads towards `head_`, taking along the feeds that it passes, and adds the bytes to `scanned`.
   Reading::Progress catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned);
+  /// The same for a seat's holder. Returns false if it got nowhere.
+  bool read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned);
   [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
   [[nodiscard]] bool is_congested(ClientId client) const;
 
@@ -122,6 +126,7 @@ class Subscriptions {
   NodeId node_;
   const Trimmer& trimmer_;
   DurablePlaces durable_places_{parts_, tables_.subscribers};
+  SeatExcerpts excerpts_{parts_.spec, parts_.log};
   std::map<ClientId, Feed> feeds_;
   std::map<ClientId, Feed*> out_of_step_;
   std::size_t channels_in_step_ = 0;
