@@ -2,13 +2,8 @@
 
 // The part of a watchdog that keeps the time and calls fail-safes. It ends with its process.
 
-#include <poll.h>
-#include <sys/timerfd.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
-#include <cerrno>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -24,6 +19,7 @@
 #include "tagwarden/client_age.hpp"
 #include "tagwarden/client_ending.hpp"
 #include "tagwarden/client_process.hpp"
+#include "tagwarden/client_timekeeper.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -88,40 +84,49 @@ class CommandTimer {
 
 namespace detail {
 
-/// A watchdog's state and threads. One thread keeps the time and runs none of the user's code. Another calls
-/// the fail-safes, and is given helpers if they fall behind. Nobody holds the lock during a call.
+/// A watchdog's state and threads. The process's timekeeper runs none of the user's code. A thread of the
+/// watchdog's own calls the fail-safes, and is given helpers if they fall behind. Nobody holds the lock
+/// during a call.
 class Vigil {
  public:
   Vigil(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
         std::function<void()> on_start)
-      : fail_safe_(std::move(fail_safe)),
-        on_start_(std::move(on_start)),
-        alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
-    if (alarm_ < 0)
-      throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
+      : fail_safe_(std::move(fail_safe)), on_start_(std::move(on_start)) {
     const Duration start = boot_time();
     for (const CommandSchedule& schedule : devices) {
       devices_.emplace_back(CommandTimer{schedule, start});
       longest_stop_ = std::clamp(schedule.deadline / waits_in_a_deadline, longest_turn, longest_stop_);
     }
+    const std::scoped_lock lock(mutex_);
     callers_.emplace_back(&Vigil::call, this);
-    timekeeper_ = std::thread{&Vigil::keep_time, this};
+    wake_at(next_look());
   }
 
   Vigil(const Vigil&) = delete;
   Vigil& operator=(const Vigil&) = delete;
 
   ~Vigil() {
-    {
-      const std::scoped_lock lock(mutex_);
-      if (ending_) owe_last_calls();  // The timekeeper may not have got to it.
-      closing_ = true;
-      wake_at(boot_time());
+    std::unique_lock lock(mutex_);
+    if (ending_) owe_last_calls();  // The timekeeper may not have got to it.
+    // Calls that wait behind a blocked one still need the timekeeper.
+    for (; !queue_.empty(); lock.lock()) {
+      lock.unlock();
+      std::this_thread::sleep_for(between_looks);
     }
-    timekeeper_.join();
+    closing_ = true;
+    wake_at(forever);
+    lock.unlock();
     work_.notify_all();
     for (std::thread& caller : callers_) caller.join();
-    close(alarm_);
+  }
+
+  /// Whether `begin_command` would now sleep.
+  bool must_wait(std::size_t position) {
+    Device& device = devices_.at(position);
+    const std::scoped_lock lock(mutex_);
+    const Duration now = boot_time();
+    if (device.timer.expire(now)) owe(position);
+    return now < device.stopping_since + longest_stop_ && is_worth_a_wait(position, device.stopping_since);
   }
 
   /// For a fresh command, returns what to give to `end_command`.
@@ -131,20 +136,16 @@ class Vigil {
     Duration now = boot_time();
     // After a pause of the whole process this can win the race with the timekeeper. The lapse still counts.
     if (device.timer.expire(now)) owe(position);
-    const auto is_stopping = [&] { return device.stopping || (lingers && lingers(position)); };
-    // What lingers may be a slow alarm, and the caller may have other devices to command.
-    const auto is_worth_a_wait = [&, turn_ends = device.stopping_since + longest_turn] {
-      return is_stopping_soundly(position) || (boot_time() < turn_ends && is_stopping());
-    };
-    if (is_stopping()) {
-      await_stop(lock, device, is_worth_a_wait);
+    if (is_stopping(position)) {
+      await_stop(lock, device,
+                 [&, since = device.stopping_since] { return is_worth_a_wait(position, since); });
       lock.lock();
       now = boot_time();
     }
     // A device whose fail-safe is stuck could not be stopped again.
-    if (is_stopping() || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
-    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
-    put_off_alarm(device.timer, now);
+    if (is_stopping(position) || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
+    // With many devices, it costs less to let the alarm ring for nothing.
+    wake_at(devices_.size() <= few_devices ? next_look() : std::min(alarm_.time(), device.timer.due()));
     ++unsettled_;
     return device.stops;
   }
@@ -156,7 +157,7 @@ class Vigil {
     device.has_failed = failed != nullptr;
     const bool undone =
         (failed != nullptr && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
-    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
+    if (device.timer.due() < alarm_.time()) wake_at(device.timer.due());
     if (undone) owe(position);
     --unsettled_;
     if (undone) await_stop(lock, device, [&] { return is_stopping_soundly(position); });
@@ -172,7 +173,7 @@ class Vigil {
     ending_ = true;
     while (!ended_ || unsettled_ > 0) {
       const Duration now = boot_time();
-      if (!ended_) set_alarm(now);
+      if (!ended_) alarm_.set(now);
       if (now >= give_up) return false;
       std::this_thread::sleep_for(between_looks);
     }
@@ -189,7 +190,9 @@ class Vigil {
   }
 
   /// Shows `note` the memory that a command for that device uses.
-  void show_memory(std::size_t position, const auto& note) const { note(this, &devices_[position]); }
+  void show_memory(std::size_t position, const auto& note) const {
+    note(this, &devices_[position], alarm_.memory());
+  }
 
   std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
   std::function<bool(std::size_t)> lingers;
@@ -219,33 +222,36 @@ class Vigil {
     return device.stopping && !device.has_failed && !(fails && fails(position));
   }
 
-  void set_alarm(Duration time) const {
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-    const itimerspec setting{.it_interval = {}, .it_value = {seconds.count(), (time - seconds).count()}};
-    timerfd_settime(alarm_, TFD_TIMER_ABSTIME, &setting, nullptr);
+  [[nodiscard]] bool is_stopping(std::size_t position) const {
+    return devices_[position].stopping || (lingers && lingers(position));
+  }
+
+  /// What lingers may be a slow alarm, and the caller may have other devices to command.
+  [[nodiscard]] bool is_worth_a_wait(std::size_t position, Duration stopping_since) const {
+    return is_stopping_soundly(position) ||
+           (boot_time() < stopping_since + longest_turn && is_stopping(position));
   }
 
   // The rest need the lock, or take it.
 
   void wake_at(Duration time) {
-    set_alarm(wakes_at_ = time);
-    if (ending_ && !ended_) set_alarm(boot_time());  // That may have replaced the alarm of `stop_all`.
+    alarm_.set(time);
+    if (ending_ && !ended_) alarm_.set(boot_time());  // That may have replaced the alarm of `stop_all`.
   }
 
-  /// While commands keep coming, this costs far less than waking the timekeeper for nothing.
-  void put_off_alarm(const CommandTimer& fed, Duration now) {
-    if (devices_.size() > few_devices || !queue_.empty() || wakes_at_ - now > (fed.due() - now) / 2) return;
-    Duration earliest = forever;
+  [[nodiscard]] Duration next_look() const {
+    Duration earliest = queue_.empty() ? forever : look_at_queue_at_;
+    if (ended_) return earliest;
     for (const Device& device : devices_) earliest = std::min(earliest, device.timer.due());
-    if (earliest > wakes_at_) wake_at(earliest);
+    return earliest;
   }
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
   template <class Test>
-  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& is_stopping) const {
+  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& goes_on) const {
     const Duration give_up = device.stopping_since + longest_stop_;
     lock.unlock();
-    while (is_stopping() && boot_time() < give_up) nap(between_looks);
+    while (goes_on() && boot_time() < give_up) nap(between_looks);
   }
 
   void owe(std::size_t position) {
@@ -258,7 +264,8 @@ class Vigil {
     queue_.push_back(position);
     if (queue_.size() > 1) return;
     work_.notify_one();
-    if (device.stopping_since + longest_turn < wakes_at_) wake_at(device.stopping_since + longest_turn);
+    look_at_queue_at_ = device.stopping_since + longest_turn;
+    if (look_at_queue_at_ < alarm_.time()) wake_at(look_at_queue_at_);
   }
 
   void owe_last_calls() {
@@ -269,6 +276,7 @@ class Vigil {
 
   void call() {
     if (on_start_) on_start_();
+    alarm_.lend_priority();
     std::unique_lock lock(mutex_);
     while (true) {
       work_.wait(lock, [this] { return closing_ || !queue_.empty(); });
@@ -298,32 +306,26 @@ class Vigil {
     }
   }
 
-  void keep_time() {
-    if (on_start_) on_start_();
-    std::unique_lock lock(mutex_);
-    while (!closing_ || !queue_.empty()) {
-      const Duration now = boot_time();
-      if (ending_) owe_last_calls();
-      Duration earliest = forever;
-      for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
-        if (devices_[position].timer.expire(now)) owe(position);
-        earliest = std::min(earliest, devices_[position].timer.due());
-      }
-      if (!queue_.empty()) {
-        if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
-        earliest = std::min(earliest, boot_time() + longest_turn);
-      }
-      wake_at(earliest);
-      lock.unlock();
-      pollfd alarm{.fd = alarm_, .events = POLLIN, .revents = 0};
-      poll(&alarm, 1, -1);
-      lock.lock();
+  /// Whoever has the lock may be starved, and the timekeeper has other watchdogs.
+  void ring() {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    const Duration now = boot_time();
+    if (!lock) return alarm_.set_again(now + between_looks);
+    if (closing_) return alarm_.set_again(forever);
+    if (ending_) owe_last_calls();
+    for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
+      if (devices_[position].timer.expire(now)) owe(position);
     }
+    if (!queue_.empty() && now >= look_at_queue_at_) {
+      if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
+      look_at_queue_at_ = boot_time() + longest_turn;
+    }
+    alarm_.set_again(next_look());
+    if (ending_ && !ended_) alarm_.set_again(now);
   }
 
   std::function<void(std::size_t)> fail_safe_;
   std::function<void()> on_start_;
-  int alarm_;
   /// Commands wait for their device's fail-safe until it has been owed for this long. Those of other devices
   /// may stand behind them, and must still be on time.
   Duration longest_stop_ = std::chrono::seconds{1};
@@ -331,14 +333,14 @@ class Vigil {
   std::condition_variable work_;
   std::deque<Device> devices_;
   std::deque<std::size_t> queue_;  // The devices that wait for a caller.
-  Duration wakes_at_ = forever;
+  Duration look_at_queue_at_{};
   bool closing_ = false;
   std::atomic<bool> ending_ = false;
   std::atomic<bool> ended_ = false;         // Each device's last call has been asked for.
   std::atomic<std::size_t> unsettled_ = 0;  // Devices that are stopping, and commands that are being obeyed.
   std::size_t busy_callers_ = 0;
   std::vector<std::thread> callers_;
-  std::thread timekeeper_;
+  Timekeeper::Alarm alarm_{[this] { ring(); }};  // Last, so that it is the first to go.
 };
 
 /// Watches some devices on CLOCK_BOOTTIME, which also counts time spent suspended. A SIGTERM, SIGINT or
@@ -347,7 +349,8 @@ class Lookout {
  public:
   /// `fail_safe` is given a position in `devices`, once for each lapse. It must neither throw nor call the
   /// watchdog. Calls take turns, but once one has waited 5 ms, those for different devices may overlap.
-  /// `on_start` runs first on each of the watchdog's threads, to raise its priority.
+  /// `on_start` runs first on each thread that makes them, to raise its priority. The timekeeper takes the
+  /// highest.
   Lookout(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
           std::function<void()> on_start = nullptr)
       : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe), std::move(on_start))) {}
@@ -372,6 +375,10 @@ class Lookout {
     if (fresh) vigil_->end_command(device, std::nullopt);
     return fresh;
   }
+
+  /// Whether a command would now have to wait for the device's fail-safe. A thread that serves others too can
+  /// keep the command meanwhile, and find its age afresh.
+  bool must_wait(std::size_t device = 0) { return vigil().must_wait(device); }
 
   /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
   /// runs, the fail-safe fires once more after it has returned or thrown, so that the command cannot undo it.

@@ -39,8 +39,8 @@ class Watchdog {
  public:
   /// `fail_safe` is given a position in `devices`. It must neither throw nor call the watchdog. Calls take
   /// turns, but once one has waited 5 ms, those for different devices may overlap. `on_start` runs first on
-  /// each of the watchdog's threads, to raise its priority. Throws ClientError for a device that could run
-  /// on.
+  /// each thread that makes them, to raise its priority, and the process's timekeeper takes the highest.
+  /// Throws ClientError for a device that could run on.
   explicit Watchdog(const std::vector<WatchedDevice>& devices,
                     std::function<void(std::size_t)> fail_safe = nullptr,
                     std::function<void()> on_start = nullptr);

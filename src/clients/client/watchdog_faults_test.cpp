@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <future>
 #include <latch>
+#include <list>
 
 #include "tagwarden/client_watchdog.hpp"
 
@@ -225,14 +228,67 @@ TEST(Watchdog, StoppingAllIsHeardWhileTheTimersAreBeingLookedAt) {
   constexpr int devices = 5000;
   for (int round = 0; round < 100; ++round) {
     std::atomic<int> fired = 0;
-    std::atomic<int> threads = 0;
+    std::atomic<bool> has_started = false;
+    // The first lapses at once, which has the timekeeper look at them all.
+    std::vector schedules(devices + 1, patient);
+    schedules.front() = {};
     Lookout watchdog(
-        std::vector(devices, patient), [&](std::size_t /*device*/) { ++fired; }, [&] { ++threads; });
-    while (threads < 2) std::this_thread::yield();
+        schedules, [&](std::size_t device) { fired += device > 0 ? 1 : 0; }, [&] { has_started = true; });
+    while (!has_started) std::this_thread::yield();
     for (const Duration until = boot_time() + round * 200ns; boot_time() < until;) continue;
     watchdog.stop_all(0s);
     ASSERT_TRUE(comes_true([&] { return fired == devices; }));
   }
+}
+
+TEST(Watchdog, ACommandCanBeKeptWhileTheFailSafeRunsAndIsThenJudgedAfresh) {
+  std::latch unblock{1};
+  Lookout watchdog(patient, [&] { unblock.wait(); });
+  watchdog.nap_with([](Duration /*time*/) { ADD_FAILURE(); });
+  EXPECT_FALSE(watchdog.must_wait());
+  const Duration fired_at = boot_time();
+  watchdog.fire();
+  EXPECT_TRUE(watchdog.must_wait() || boot_time() >= fired_at + 1s);
+  // A fail-safe that is stuck is not waited for without end.
+  EXPECT_TRUE(comes_true([&] { return !watchdog.must_wait(); }));
+  EXPECT_FALSE(watchdog.feed(Tag{1s}, 0s));
+  unblock.count_down();
+  Time tag = 1s;
+  EXPECT_TRUE(comes_true([&] { return watchdog.feed(Tag{++tag}, 0s); }));
+}
+
+int timekeepers() {
+  int count = 0;
+  for (const auto& thread : std::filesystem::directory_iterator{"/proc/self/task"}) {
+    std::string name;
+    std::ifstream{thread.path() / "comm"} >> name;
+    count += name == "timekeeper" ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Watchdog, ManyShareOneTimekeeperAndOneThatIsBlockedOrGoneHoldsUpNoOther) {
+  constexpr int many = 50;
+  std::latch unblock{1};
+  std::atomic<int> fired = 0;
+  {
+    std::list<Lookout> watchdogs;
+    const Lookout blocked(CommandSchedule{}, [&] { unblock.wait(); });
+    for (int number = 0; number < many; ++number) {
+      const Lookout gone(patient, [] { ADD_FAILURE(); });
+      watchdogs.emplace_back(CommandSchedule{.period = 1ms * (many - number), .deadline = 1h},
+                             [&] { ++fired; });
+    }
+    // Each has an hour, until a command that has almost used that up.
+    for (Lookout& watchdog : watchdogs) {
+      if (!watchdog.feed(Tag{1s}, 1h - 50ms)) watchdog.fire();
+    }
+    EXPECT_TRUE(comes_true([&] { return fired == many; }));
+    EXPECT_EQ(timekeepers(), 1);
+    unblock.count_down();
+  }
+  EXPECT_EQ(fired, many);
+  EXPECT_TRUE(comes_true([] { return timekeepers() == 0; }));
 }
 
 }  // namespace
