@@ -15,7 +15,7 @@ from typing import IO, Callable
 
 from .clients import Client, DurableSubscriber, Publisher, Setting, Target
 from .edits import Edits
-from .radio import Radio
+from .radio import LASTING, Radio
 from .record import note
 from .recorder import Load, Stuck, find_origin, stop, wait_for
 from .watcher import Watcher
@@ -76,11 +76,12 @@ class RoamFaults(Edits):
 
 
 class Roamer(Client):
-    def __init__(self, setting: Setting, name: str, period_ms: int) -> None:
+    def __init__(self, setting: Setting, number: int, period_ms: int) -> None:
+        name = f"AGV-{number}"
         super().__init__(setting, name, "roamed")
         self.period_ms = period_ms
         self.ports = [node["port"] for node in tomllib.loads(setting.target.cluster.read_text())["node"]]
-        self.radio = Radio(self.ports, f"{setting.seed} {name} radio")
+        self.radio = Radio(self.ports, f"{setting.seed} {name} radio", LASTING[number % len(LASTING)])
         self.paused_until: float | None = None
         self.gone_home = False
         subprocess.run(setting.target.command("certify", "--client", name, "--pool", "near"), check=True,
@@ -133,8 +134,7 @@ class RoamRecorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s * 2)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
-        self.roamers = [Roamer(self.setting, f"AGV-{number}", load.period_ms)
-                        for number in range(load.roamers)]
+        self.roamers = [Roamer(self.setting, number, load.period_ms) for number in range(load.roamers)]
         self.books = [DurableSubscriber(self.setting, name) for name in ("office", "ledger")]
         self.publishers: list[Publisher] = []
         self.load_ends = time.monotonic() + load.seconds
@@ -149,7 +149,7 @@ class RoamRecorder:
         dice = random.Random(f"{self.load.seed} operator")
         while not self.calm.wait(dice.uniform(0, 5)):
             vehicle = dice.choice(self.roamers).name
-            note(self.setting.folder, "forcing", vehicle=vehicle, now_ns=self.setting.now())
+            note(self.setting.folder, "forcing", vehicle=vehicle)
             if self.order("force-off", vehicle):
                 since_ns = self.setting.now()
                 time.sleep(dice.choice([0, 0.3, 2]))
@@ -216,4 +216,5 @@ class RoamRecorder:
             self.ended.set()
             radios.join()
             for roamer in self.roamers:
-                note(folder, "radio", counts=roamer.radio.counts)
+                note(folder, "radio", vehicle=roamer.name, counts=roamer.radio.counts,
+                     changes=roamer.radio.changes)
