@@ -115,6 +115,7 @@ std::vector<Bytes> sample_mqtt() {
 constexpr std::array all{Target{"frame", read_frames, sample_streams},
                          Target{"packet", take_packets, sample_packets},
                          Target{"tunnel", take_tunnel_packets, sample_tunnel_packets},
+                         Target{"tick", take_ticks, sample_ticks},
                          Target{"parcel", read_parcel, sample_messages<Kind::parcel>},
                          Target{"consensus", read_consensus_message, sample_messages<Kind::consensus>},
                          Target{"batch", read_batch, sample_batches},

@@ -27,6 +27,8 @@ void take_packets(ByteView input);
 std::vector<Bytes> sample_packets();
 void take_tunnel_packets(ByteView input);
 std::vector<Bytes> sample_tunnel_packets();
+void take_ticks(ByteView input);
+std::vector<Bytes> sample_ticks();
 void serve_requests(ByteView input);
 std::vector<Bytes> sample_requests();
 void answer_question(ByteView input);

@@ -25,7 +25,6 @@ class Arrivals {
     peer_floor_ = std::max(peer_floor_, head.floor);
     if (head.urgency == AckUrgency::never) return;
     due_ = std::min(due_, now + ack_delay(head.urgency));
-    if (head.ack_within_ms) due_ = std::min(due_, now + std::chrono::milliseconds{*head.ack_within_ms});
     prompted_ = prompted_ || head.urgency != AckUrgency::lazily;
     repeats_ = 2;
   }

@@ -1,7 +1,5 @@
 #include "courier/courier.hpp"
 
-#include "base/working_set.hpp"
-
 namespace tw::net {
 namespace {
 
@@ -9,25 +7,16 @@ using namespace std::chrono_literals;
 
 /// After a loss, acknowledgements are hurried and resent bytes go twice for this long.
 constexpr Duration wary_for = 30s;
-/// A tunnel may stand by for minutes, so a clean path is known by its packets and not by its age.
-constexpr PacketNumber packets_to_prove_path = 3000;
 /// What goes missing while the two ends are still opening their sockets says nothing about the path.
 constexpr Duration opening = 100ms;
 /// On a link that is silent for this long between bursts, no later packet would show a loss in time. So the
 /// acknowledgements of a burst are hurried.
 constexpr Duration long_silence = 20ms;
-constexpr Duration longest_dense_gap = 6ms;
 constexpr Duration burst = 5ms;
 constexpr Duration longest_reordering = 250ms;
-constexpr std::size_t most_repeated_bytes = 4096;
-constexpr std::size_t usual_heads_bytes = 64;
-/// Both ends let packets gather, and a turn may run over.
-constexpr Duration last_chance_margin = 3ms;
-constexpr Duration most_stall_margin = 3ms;
-constexpr Duration ack_margin = 1ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
-constexpr std::size_t longest_head_bytes = 37 + 20 * max_ack_ranges;
+constexpr std::size_t longest_head_bytes = 36 + 20 * max_ack_ranges;
 static_assert(longest_head_bytes + max_chunk_head_bytes < small_packet_bytes);
 
 bool covers(const Acknowledgement& ack, PacketNumber number) {
@@ -45,9 +34,6 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   first_heard_at_ = std::min(first_heard_at_, now);
   if (head.ack) on_ack(*head.ack, now, unread);
   if (head.urgency == AckUrgency::now) resend_lost_answer(now);
-  // The peer would have acknowledged the last packet by now, and no other has left to repeat it.
-  if (now - loads_sent_at_ > gauge_.answer_time() && next_last_chance() != forever && fits_in_one_packet())
-    outbox_.repeat_all();
   if (head.echo) on_echo(*head.echo, now);
   if (head.trial) trial_to_echo_ = std::max(trial_to_echo_, size);
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
@@ -57,7 +43,6 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
     if (chunk->lane >= lanes_) throw DecodeError("a packet has too many lanes");
     while (inbound_.size() <= chunk->lane) inbound_.emplace_back(max_frame_bytes_);
     InboundLane& lane = inbound_[chunk->lane];
-    note_use(&lane);
     lane.take(*chunk, deliver);
   }
 }
@@ -93,10 +78,6 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
 
 /// The peer is probing, and has not acknowledged what should long have reached it.
 void Courier::resend_lost_answer(Duration now) {
-  if (next_last_chance() != forever && fits_in_one_packet()) {
-    outbox_.repeat_all();
-    has_urgent_news_ = true;
-  }
   for (Flight& flight : flights_) {
     if (now - flight.sent_at < gauge_.answer_time()) return;
     if (flight.bytes > 0 && flight.wary && !flight.is_hurried() && resend(flight, now)) probe_due_ = true;
@@ -134,7 +115,6 @@ bool Courier::resend(Flight& flight, Duration now) {
 void Courier::settle(Flight& flight) { in_flight_ -= std::exchange(flight.bytes, 0); }
 
 void Courier::drop_settled() {
-  note_items(flights_.tail());
   while (!flights_.empty() && flights_.front().bytes == 0) flights_.pop_front();
 }
 
@@ -142,63 +122,18 @@ void Courier::be_wary(Duration now) {
   if (now - opening > first_heard_at_) hurry_until_ = wary_until_ = now + wary_for;
 }
 
-bool Courier::may_lose(Duration now) const {
-  return now < wary_until_ || (expects_loss_ && next_number_ < packets_to_prove_path);
-}
-
 void Courier::expire(Duration heard) {
   give_up_overtaken(heard);
   if (heard >= probe_at()) probe(heard);
-  if (heard < ask_at_) return;
-  ask_at_ = forever;
-  asks_ = asking_.take(heard);
-  has_urgent_news_ = has_urgent_news_ || asks_;
-}
-
-Duration Courier::arrival_allowing(Duration ack_wait, Duration now) const {
-  return now + ack_wait + ack_margin + gauge_.answer_time() * 3 / 2 + last_chance_margin;
-}
-
-bool Courier::fits_in_one_packet() const {
-  return outbox_.held() + usual_heads_bytes <= std::min(most_repeated_bytes, route_.packet_bytes());
-}
-
-Duration Courier::plan_last_chance(Duration now) {
-  const Duration answer = gauge_.answer_time();
-  if (now - loads_sent_at_ > longest_dense_gap) dense_since_ = now;
-  const bool is_dense = trusts_dense_traffic_ && now - dense_since_ > long_silence;
-  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || (!fits_in_one_packet() && !is_dense) ||
-      route_.route() != Route::datagram || outbox_.has_lost())
-    return forever;
-  // A frame that leaves late gets few other tries, so its last should also bear a stall at either end. But
-  // that is not worth a repeat before the answer is due.
-  const Duration latest = arrive_by_ - answer / 2 - last_chance_margin;
-  const Duration spare = latest - (now + answer);
-  const Duration for_stall = std::min({(wait_of_relaxed_ack - spare) / 2, spare, most_stall_margin});
-  // Only a path that has lately lost something is worth a repeat before any answer could have come.
-  return std::max(latest - std::max(for_stall, Duration{}), now + (may_lose(now) ? ack_margin : answer));
-}
-
-Duration Courier::next_last_chance() const {
-  Duration next = forever;
-  for (const Flight& flight : flights_) {
-    if (flight.number >= timed_end_) break;
-    if (flight.bytes > 0) next = std::min(next, flight.last_chance);
-  }
-  return next;
 }
 
 Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
-  if (probes_ == 1) {
-    const Duration ack_wait = was_last_chance_ ? wait_of_relaxed_ack : Duration{};
-    return std::min(probed_at_ + gauge_.answer_time() + ack_wait, next_last_chance());
-  }
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
   const auto overdue_at = [this](const Flight& flight) {
     return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.urgency);
   };
-  const Duration oldest = std::min(overdue_at(flights_.front()), next_last_chance());
+  const Duration oldest = overdue_at(flights_.front());
   if (flights_.front().sent_at >= hurry_until_) return oldest;
   const auto hurried = std::ranges::find_if(flights_, &Flight::is_hurried);
   return hurried == flights_.end() ? oldest : std::min(oldest, overdue_at(*hurried));
@@ -208,16 +143,6 @@ Duration Courier::probe_at() const {
 void Courier::probe(Duration now) {
   probed_at_ = now;
   if (++probes_ == most_tries) route_.give_up(now);
-  was_last_chance_ = now >= next_last_chance();
-  if (was_last_chance_) {
-    timed_end_ = 0;
-    was_answer_due_ = std::ranges::any_of(flights_, [&](const Flight& it) {
-      return it.bytes > 0 && it.last_chance <= now &&
-             it.last_chance - it.sent_at >= gauge_.usual_answer_time();
-    });
-    for (Flight& flight : flights_) flight.last_chance = forever;
-    if (outbox_.held() <= most_repeated_bytes) outbox_.repeat_all();
-  }
   // An answer that nobody has asked for again has most likely arrived.
   probe_due_ =
       outbox_.has_lost() ||
@@ -232,7 +157,7 @@ void Courier::probe(Duration now) {
 
 Duration Courier::due() const {
   const Duration lost_at = flights_.empty() ? forever : flights_.front().lost_at;
-  return std::min({lost_at, probe_at(), arrivals_.due(), route_.due(), ask_at_});
+  return std::min({lost_at, probe_at(), arrivals_.due(), route_.due()});
 }
 
 PacketHead Courier::next_head() {
@@ -243,12 +168,11 @@ PacketHead Courier::next_head() {
 std::optional<Route> Courier::write(Bytes& out, Duration now) {
   if (arrivals_.take_new_gap(now)) {
     be_wary(now);
-    has_urgent_news_ = has_urgent_news_ || ask_at_ == forever;
+    has_urgent_news_ = true;
   }
   const auto alone = [&](Route route) {
     PacketHead head = next_head();
     head.ack = arrivals_.take_ack(now);
-    if (std::exchange(asks_, false)) head.urgency = AckUrgency::now;
     pack(out, head);
     return route;
   };
@@ -273,37 +197,24 @@ std::optional<Route> Courier::write(Bytes& out, Duration now) {
     if (outbox_.has_ready(gauge_.lane_limits())) return write_loads(out, now);
     if (outbox_.has_unsent()) gauge_.on_lane_full();
   }
-  if (asks_ || now >= arrivals_.due()) return alone(route_.route());
+  if (now >= arrivals_.due()) return alone(route_.route());
   return std::nullopt;
 }
 
 Route Courier::write_loads(Bytes& out, Duration now) {
   const std::size_t start = out.size();
   const std::size_t size = std::min(route_.packet_bytes(), std::max(small_packet_bytes, gauge_.window() / 2));
-  const bool is_last_chance = probe_due_ && was_last_chance_;
   const bool is_answer = arrivals_.is_prompted();
   PacketHead head = next_head();
   head.ack = arrivals_.take_ack(now);
-  const Duration last_chance = plan_last_chance(now);
-  const bool is_timed = last_chance != forever;
-  if (is_timed) {
-    Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
-    // No acknowledgement could come in time to spare the repeat.
-    if (last_chance - now < gauge_.usual_answer_time()) wait = wait_of_relaxed_ack;
-    head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
-    timed_end_ = head.number + 1;
-    if (may_lose(now) && fits_in_one_packet()) outbox_.repeat_all();
-  }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;
   Flight& flight = flights_.tail().emplace_back();
-  note_items(flights_.tail());
   flight.number = head.number;
   flight.sent_at = now;
-  flight.last_chance = last_chance;
   if (now - std::exchange(loads_sent_at_, now) > long_silence)
     hurry_until_ = std::max(hurry_until_, now + burst);
-  flight.wary = !is_timed && now < hurry_until_;
+  flight.wary = now < hurry_until_;
   const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_limits(), twice);
   // What a dead TCP connection loses must not count against datagrams, or it would be sent there again.
@@ -312,8 +223,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   }
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
-  flight.urgency = urgency_for(flight.bytes, is_answer || is_timed || is_last_chance, now);
-  if (!outbox_.has_unsent()) arrive_by_ = forever;
+  flight.urgency = urgency_for(flight.bytes, is_answer, now);
   set_urgency(std::span{out}.subspan(start), flight.urgency);
   in_flight_ += flight.bytes;
   return route_.route();
@@ -321,9 +231,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
 
 AckUrgency Courier::urgency_for(std::size_t bytes, bool may_wait, Duration now) {
   unprompted_bytes_ = std::min(unprompted_bytes_, in_flight_) + bytes;
-  // After the last chance no answer could be of use in time.
-  const bool probes = std::exchange(probe_due_, false) && !was_last_chance_;
-  if (std::exchange(asks_, false) || probes ||
+  if (std::exchange(probe_due_, false) ||
       unprompted_bytes_ >= std::min(most_unprompted_bytes, gauge_.window() / 4)) {
     unprompted_bytes_ = 0;
     return AckUrgency::now;

@@ -1,7 +1,5 @@
 #include "courier/lane.hpp"
 
-#include "base/working_set.hpp"
-
 namespace tw::net {
 namespace {
 
@@ -18,8 +16,6 @@ void OutboundLane::push(ByteView head, const SharedBytes& body) {
     end_ = place.end;
     bodies_.tail().push_back({place, heads_end_, std::move(bytes)});
   };
-  note_items(heads_.tail(), bodies_.tail());
-  note_use(acknowledged_.all().data());
   const bool is_long = head.size() > longest_kept_head;
   const std::size_t before = heads_.size();
   encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
@@ -58,8 +54,6 @@ void OutboundLane::append_to(Bytes& out, Range range) const {
 
 void OutboundLane::acknowledge(Range range) {
   acknowledged_.add(range);
-  note_use(acknowledged_.all().data());
-  note_items(bodies_.tail());
   const std::uint64_t first = acknowledged_.first_missing();
   for (; !bodies_.empty() && bodies_.front().place.end <= first; bodies_.pop_front())
     bodies_.front().bytes.reset();
@@ -67,7 +61,6 @@ void OutboundLane::acknowledge(Range range) {
   const Body& next = bodies_.empty() ? last : bodies_.front();
   const std::size_t kept =
       heads_end_ - next.heads_before + next.place.begin - std::min(first, next.place.begin);
-  if (kept > 0) note_items(heads_.tail());
   heads_.pop_front(heads_.size() - kept);
 }
 

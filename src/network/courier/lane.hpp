@@ -31,7 +31,12 @@ class OutboundLane {
   [[nodiscard]] std::uint64_t unsent() const { return end_ - sent_; }
   [[nodiscard]] std::uint64_t outstanding() const { return sent_ - acknowledged_.first_missing(); }
   [[nodiscard]] std::uint64_t held() const { return unsent() + outstanding(); }
-  void fetch_ahead() const { prefetch<4>(heads_.begin()); }
+  /// Starts fetching what a tick would repeat, and room for the next.
+  void fetch_ahead() const {
+    constexpr std::size_t room = 512;
+    for (std::size_t at = 0; at < std::min(heads_.size(), small_packet_bytes) + room; at += cache_line_bytes)
+      prefetch(heads_.begin() + at);
+  }
 
  private:
   struct Body {

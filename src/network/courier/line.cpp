@@ -117,7 +117,7 @@ void Line::plan_answer(const TickHead& head, bool has_news, Duration now) {
   ack_due_ = std::min(ack_due_, at_once ? now : now + (head.wants_ack ? hurried_ack_wait : ack_wait));
   // Commands leave when they are ready, so only readings keep a beat.
   if (is_at_node_ && head.is_fresh && head.stamp == heard_)
-    ask_at_ = later_by(now + unevenness + jitter_of_beat, pulse_.hear(head.stamp));
+    ask_at_ = later_by(now + unevenness + jitter_of_beat, beat_.hear(head.stamp));
   due_ = next_due();
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "courier/beat.hpp"
 #include "courier/lane.hpp"
-#include "courier/pulse.hpp"
 #include "courier/round_trip.hpp"
 #include "courier/tick.hpp"
 #include "trust/session.hpp"
 
 namespace tw::net {
+
+inline constexpr Duration as_soon_as_may_be = Duration::min();
 
 /// One end of a call that has a steady beat, such as a vehicle's. It carries the call's frames, once and in
 /// order, in one packet each way for each beat: a *tick*. It does no I/O and reads no clock.
@@ -139,7 +141,7 @@ class Line {
   Duration heard_at_{};
   Duration ack_due_ = forever;
   Duration ask_at_ = forever;
-  Pulse pulse_;
+  Beat beat_;
 };
 
 }  // namespace tw::net

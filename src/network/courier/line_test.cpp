@@ -173,6 +173,19 @@ TEST_F(LineEnds, AReadingThatIsLostTwiceIsStillInTime) {
   EXPECT_EQ(node_.late, 0U);
 }
 
+TEST_F(LineEnds, CommandsThatLeaveLateDoNotUseUpTheRepairOfOneThatIsLost) {
+  drive(500, 31ms, 33ms);
+  run_for(20ms);
+  vehicle_.late = 0;
+  lose_next(node_, 2);
+  send(node_, 44, now_ + 20ms);
+  run_for(8ms);
+  send(vehicle_, 100, forever);
+  run_for(100ms);
+  EXPECT_EQ(vehicle_.late, 0U);
+  expect_all_delivered_and_silence();
+}
+
 TEST_F(LineEnds, TheNodeAsksForAReadingThatIsOverdue) {
   for (int tick = 0; tick < 20; ++tick) {
     send(vehicle_, 100, forever);

@@ -1,7 +1,5 @@
 #include "courier/outbox.hpp"
 
-#include "base/working_set.hpp"
-
 namespace tw::net {
 namespace {
 
@@ -17,8 +15,6 @@ void Outbox::push(Flow flow, ByteView head, const SharedBytes& body) {
   const Lane number = lane_of_.try_emplace(flow, lane_of_.size() % max_lanes).first->second;
   if (number == lanes_.size()) lanes_.emplace_back();
   GaugedLane& lane = lanes_[number];
-  note_items(lane_of_.tree().get_sequence_cref());
-  note_use(&lane);
   const std::uint64_t before = lane.unsent();
   lane.push(head, body);
   unsent_ += lane.unsent() - before;
@@ -85,7 +81,6 @@ void Outbox::put(Bytes& out, const Load& load) const {
 
 void Outbox::acknowledge(const Load& load) {
   OutboundLane& lane = lanes_[load.lane];
-  note_use(&lane);
   const std::uint64_t before = lane.held();
   lane.acknowledge(load.range);
   held_ -= before - lane.held();
@@ -98,20 +93,8 @@ bool Outbox::resend(Load load) {
   return true;
 }
 
-void Outbox::repeat_all() {
-  if (held_ == unsent_) return;
-  note_items(lanes_);
-  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-    const Range range = lanes_[lane].under_way();
-    const auto is_same = [&](const Load& load) { return load.lane == lane && load.range == range; };
-    if (range.begin < range.end && std::ranges::none_of(lost_, is_same))
-      lost_.tail().push_back({.range = range, .lane = static_cast<Lane>(lane), .spare = true});
-  }
-}
-
 bool Outbox::has_lost() {
   for (; !lost_.empty(); lost_.pop_front()) {
-    note_items(lost_.tail());
     Load& load = lost_.front();
     if (const std::optional<Range> range = lanes_[load.lane].unsettled(load.range)) {
       load.range = *range;

@@ -37,8 +37,6 @@ class Outbox {
   void acknowledge(const Load& load);
   /// Returns whether there is anything of it to resend.
   bool resend(Load load);
-  /// All that is unacknowledged goes again, and the earlier packets still answer for it.
-  void repeat_all();
 
   /// Whether `fill` would add anything.
   [[nodiscard]] bool has_ready(const LaneLimits& limits);

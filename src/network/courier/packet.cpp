@@ -13,7 +13,6 @@ constexpr unsigned urgency_bits = 3;
 constexpr unsigned is_trial = 4;
 constexpr unsigned has_ack = 8;
 constexpr unsigned has_echo = 16;
-constexpr unsigned has_ack_time = 32;
 constexpr Lane padding = 0xff;
 /// Never reached, and far enough from the end of the type that sums cannot wrap.
 constexpr std::uint64_t greatest_number = std::uint64_t{1} << 62U;
@@ -55,12 +54,10 @@ std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what) {
 void pack(Bytes& out, const PacketHead& head) {
   encode(out, head.number);
   encode(out, static_cast<std::uint8_t>(static_cast<unsigned>(head.urgency) | (head.trial ? is_trial : 0) |
-                                        (head.ack ? has_ack : 0) | (head.echo ? has_echo : 0) |
-                                        (head.ack_within_ms ? has_ack_time : 0)));
+                                        (head.ack ? has_ack : 0) | (head.echo ? has_echo : 0)));
   append_varint(out, head.number - head.floor);
   if (head.ack) pack(out, *head.ack);
   if (head.echo) encode(out, *head.echo);
-  if (head.ack_within_ms) encode(out, *head.ack_within_ms);
 }
 
 void set_urgency(std::span<std::uint8_t> packet, AckUrgency urgency) {
@@ -81,13 +78,12 @@ PacketHead unpack_head(ByteView& packet) {
   decode(packet, head.number);
   decode(packet, flags);
   if (head.number >= greatest_number) throw DecodeError("a packet has an impossible number");
-  if (flags >= 2 * has_ack_time) throw DecodeError("a packet has an unknown flag");
+  if (flags >= 2 * has_echo) throw DecodeError("a packet has an unknown flag");
   head.urgency = static_cast<AckUrgency>(flags & urgency_bits);
   head.trial = (flags & is_trial) != 0;
   head.floor = head.number - take_at_most(packet, head.number, "floor");
   if ((flags & has_ack) != 0) unpack(packet, head.ack.emplace());
   if ((flags & has_echo) != 0) decode(packet, head.echo.emplace());
-  if ((flags & has_ack_time) != 0) decode(packet, head.ack_within_ms.emplace());
   return head;
 }
 

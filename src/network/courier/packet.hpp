@@ -21,8 +21,6 @@ inline constexpr std::size_t max_ack_ranges = 32;
 inline constexpr std::size_t small_packet_bytes = 1200;
 inline constexpr std::size_t max_chunk_head_bytes = 13;
 
-inline constexpr Duration as_soon_as_may_be = Duration::min();
-
 /// A packet travels as a datagram, or where those do not get through, as a frame on the TCP connection.
 enum class Route : std::uint8_t { datagram, stream };
 
@@ -54,7 +52,6 @@ struct PacketHead {
   bool trial = false;  // It asks whether a datagram of its size gets through.
   std::optional<Acknowledgement> ack;
   std::optional<Echo> echo;
-  std::optional<std::uint8_t> ack_within_ms;  // If that is sooner than `urgency` says.
 };
 
 /// Some bytes of a lane.

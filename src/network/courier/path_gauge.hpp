@@ -27,7 +27,6 @@ class PathGauge {
   [[nodiscard]] LaneLimits lane_limits() const;
   [[nodiscard]] bool is_congested() const { return congested_; }
   [[nodiscard]] Duration answer_time() const { return round_trip_.answer_time(); }
-  [[nodiscard]] Duration usual_answer_time() const { return round_trip_.usual(); }
   /// How long a packet that another has overtaken is waited for.
   [[nodiscard]] Duration reordering() const { return reordering_; }
 

@@ -25,12 +25,7 @@ Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t 
       next_tick_(first_tick),
       tick_cipher_(offer.secret, side),
       cipher_(tick_cipher_),
-      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {
-  // A vehicle meets a new path at each crossing, and the first loss would blind its whole zone.
-  courier_.expect_loss();
-  // A command needs more tries than that gives.
-  if (side == trust::Session::Side::caller) courier_.trust_dense_traffic();
-}
+      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {}
 
 std::uint64_t Tunnel::id_in(ByteView datagram) {
   return datagram.size() < id_bytes ? 0 : from_bytes<std::uint64_t>(datagram.first(id_bytes));
@@ -42,7 +37,7 @@ void Tunnel::try_datagrams(std::size_t largest, Duration now) {
   courier_.set_datagram_limit(small_packet_bytes, now);
 }
 
-void Tunnel::send(CallHead head, ByteView body, Duration arrive_by) {
+void Tunnel::send(CallHead head, ByteView body) {
   boost::container::small_vector<std::uint8_t, 1024> frame(call_head_bytes);
   std::memcpy(frame.data(), &head.call, sizeof head.call);
   frame.back() = static_cast<std::uint8_t>(head.word);
@@ -52,7 +47,7 @@ void Tunnel::send(CallHead head, ByteView body, Duration arrive_by) {
   } else {
     shared = std::make_shared<const Bytes>(copy_of(body));
   }
-  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared, arrive_by);
+  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared);
 }
 
 /// A replayed datagram costs a look-up, and a forged one its decryption.
@@ -85,24 +80,16 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
   is_on_stream_ = courier_.route().route() == Route::stream;
 }
 
-/// A deadline leaves time for one repair and seldom for two, so the first goes twice. The last chance is
-/// taken three times.
+/// A deadline leaves time for one repair and seldom for two, so the first goes twice.
 void Tunnel::expire(Duration heard) {
-  const unsigned probes = courier_.probes();
+  const bool had_probed = courier_.probes() > 0;
   courier_.expire(heard);
-  if (courier_.probes() <= probes) return;
-  if (courier_.was_last_chance()) {
-    doubles_ =
-        tripling_.take(heard) || (courier_.was_answer_due() && tripling_after_loss_.take(heard)) ? 2 : 0;
-  } else if (probes == 0) {
-    doubles_ = 1;
-  }
+  if (!had_probed && courier_.probes() > 0) doubles_next_ = true;
 }
 
 std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (!double_.empty()) {
-    append(out, double_);
-    if (--doubles_ == 0) double_ = {};
+    append(out, std::exchange(double_, {}));
     return Route::datagram;
   }
   if (untried_limit_ > 0 && courier_.held() > bulk_bytes && left_to_double_ == 0)
@@ -114,17 +101,14 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
-    if (left_to_double_ > 0) {
-      --left_to_double_;
-      doubles_ = std::max(doubles_, 1U);
-    }
-    if (courier_.take_urgency()) doubles_ = std::max(doubles_, 1U);
-    if (doubles_ > 0) double_ = copy_of(ByteView{out}.subspan(start));
+    if (courier_.take_urgency() || doubles_next_ || left_to_double_ > 0)
+      double_ = copy_of(ByteView{out}.subspan(start));
+    if (left_to_double_ > 0) --left_to_double_;
   } else {
-    doubles_ = 0;
     const auto id = out.begin() + static_cast<std::ptrdiff_t>(start);
     out.erase(id, id + id_bytes);
   }
+  doubles_next_ = false;
   return route;
 }
 

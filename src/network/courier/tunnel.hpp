@@ -26,12 +26,8 @@ enum class CallWord : std::uint8_t {
   resume,
   open_line,  // Like `open`, for a call whose frames all go on a Line.
   tick,       // With one of that line's ticks, where datagrams may not get through.
-  relax,      // Nobody is waiting for the receipts, so each may wait for a packet that goes anyway.
-  hurry,
-  deadline,  // With a Duration: each message is of use for that long after its tag.
+  deadline,   // With a Duration: each message is of use for that long after its tag.
 };
-
-inline constexpr Duration longest_wait_of_receipt = std::chrono::milliseconds{15};
 
 struct CallHead {
   std::uint32_t call = 0;  // The client numbers them, and uses no number twice.
@@ -69,7 +65,7 @@ class Tunnel {
   /// Until this is called, all goes over TCP. The route to the other end may take that many bytes whole.
   void try_datagrams(std::size_t largest, Duration now);
 
-  void send(CallHead head, ByteView body = {}, Duration arrive_by = as_soon_as_may_be);
+  void send(CallHead head, ByteView body = {});
   /// For a takeover, which leaves no time to repair a loss.
   void double_next_datagrams() { left_to_double_ = datagrams_of_takeover; }
 
@@ -79,7 +75,6 @@ class Tunnel {
   void on_stream_packet(ByteView packet, Duration now, const Deliver& deliver);
 
   /// As for a Courier. A datagram comes out sealed.
-  void note_beat(Duration now) { courier_.note_beat(now); }
   void expire(Duration heard);
   std::optional<Route> write(Bytes& out, Duration now);
   [[nodiscard]] const Courier& courier() const { return courier_; }
@@ -108,13 +103,9 @@ class Tunnel {
   Courier courier_;
   PacketNumber newest_ = 0;
   std::size_t untried_limit_ = 0;
-  unsigned doubles_ = 0;  // How often the next datagram, or `double_`, is to go again.
-  Bytes double_;
+  bool doubles_next_ = false;
+  Bytes double_;  // The last datagram, if it is to go again.
   unsigned left_to_double_ = 0;
-  /// If every frame needs its last chance they are leaving late, and copies would add to the load.
-  Pace tripling_{12, std::chrono::milliseconds{100}};
-  /// Those must not use up the copies of a frame that has really been lost.
-  Pace tripling_after_loss_{6, std::chrono::milliseconds{100}};
 };
 
 }  // namespace tw::net

@@ -41,7 +41,6 @@ class TunnelEnds : public testing::Test {
     const auto deliver = [&](CallHead head, ByteView body) {
       end.got.emplace_back(from_bytes<std::uint32_t>(body.first(4)), now_);
       if (answers_ && &end == &node_) end.tunnel.send(head, Bytes(120));
-      if (watches_beat_ && &end == &node_) end.tunnel.note_beat(now_);
     };
     for (; !end.arriving.empty() && end.arriving.front().due <= now_; end.arriving.pop_front()) {
       OnWire& packet = end.arriving.front();
@@ -53,20 +52,9 @@ class TunnelEnds : public testing::Test {
     }
     end.tunnel.expire(now_);
     for (Bytes packet; const std::optional<Route> route = end.tunnel.write(packet, now_); packet.clear()) {
-      ++packets_;
-      if (is_lost_ && is_lost_(end)) continue;
       if (route == Route::stream ? has_stream_ : !std::bernoulli_distribution{loss_}(random_))
         other.arriving.push_back({now_ + delay_, *route, packet});
     }
-  }
-
-  /// A reading and, after `phase`, a command that has `time_left`.
-  void tick(std::uint32_t number, Duration phase, Duration time_left) {
-    client_.tunnel.send({1}, to_bytes(number),
-                        client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
-    run_for(phase);
-    node_.tunnel.send({2}, to_bytes(number), now_ + time_left);
-    run_for(10ms - phase);
   }
 
   Bytes datagram_with(std::uint32_t value) {
@@ -89,10 +77,7 @@ class TunnelEnds : public testing::Test {
   Duration delay_ = 2500us;
   double loss_ = 0;
   bool has_stream_ = true;
-  std::function<bool(const End& sender)> is_lost_;
-  bool watches_beat_ = false;
   bool answers_ = false;
-  std::size_t packets_ = 0;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): the same losses each time.
 };
 
@@ -114,7 +99,7 @@ TEST_F(TunnelEnds, ADatagramThatIsChangedAnywhereOrCutShortOrReplayedChangesNoth
 }
 
 TEST_F(TunnelEnds, InATakeoverALossCostsNoTimeEvenIfTheTunnelWasInUse) {
-  tick(0, 6ms, 25ms);
+  for (End* end : {&client_, &node_}) end->tunnel.send({1}, to_bytes(std::uint32_t{0}));
   run_for(100ms);
   client_.tunnel.double_next_datagrams();
   datagram_with(1);
@@ -194,145 +179,6 @@ TEST_F(TunnelEnds, AtOnePercentLossEveryReadingAndCommandComesInOrderAndInTime) 
     std::ranges::sort(delays);
     EXPECT_LE(delays[ticks * 999 / 1000], 11ms) << delays[ticks * 999 / 1000] / 1us;
     EXPECT_LE(delays.back(), 20ms) << delays.back() / 1us;
-  }
-}
-
-TEST_F(TunnelEnds, FramesWithTimeToSpareTakeOneDatagramEachWayAndAllComeInTime) {
-  constexpr std::uint32_t ticks = 5000;
-  loss_ = 0.02;
-  for (const Duration phase : {1ms, 2ms, 3ms, 6ms, 8ms}) {
-    const Duration start = now_;
-    packets_ = 0;
-    // One command in fifty leaves so late that there is no time to ask.
-    for (std::uint32_t number = 0; number < ticks; ++number)
-      tick(number, phase, number % 50 == 49 ? 7ms : 25ms);
-    run_for(100ms);
-    EXPECT_LT(packets_, ticks * 23 / 10) << phase / 1ms;
-    ASSERT_EQ(node_.got.size(), ticks);
-    ASSERT_EQ(client_.got.size(), ticks);
-    for (std::uint32_t tick = 0; tick < ticks; ++tick) {
-      const Duration sent = start + tick * 10ms;
-      ASSERT_THAT(node_.got[tick], testing::Pair(tick, testing::Le(sent + 25ms)));
-      ASSERT_THAT(client_.got[tick],
-                  testing::Pair(tick, testing::Le(sent + phase + (tick % 50 == 49 ? 7ms : 25ms))));
-    }
-    node_.got.clear();
-    client_.got.clear();
-  }
-}
-
-TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
-  constexpr std::uint32_t ticks = 10'000;
-  loss_ = 0.04;
-  watches_beat_ = true;
-  const Duration start = now_;
-  for (std::uint32_t number = 0; number < ticks; ++number) tick(number, 6ms, 25ms);
-  run_for(100ms);
-  ASSERT_EQ(node_.got.size(), ticks);
-  const auto is_late = [&](const auto& got) { return got.second > start + got.first * 10ms + 15ms; };
-  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 5);
-  EXPECT_LT(packets_, ticks * 26 / 10);
-}
-
-/// The parameter is the milliseconds from a reading to its command.
-class TunnelPhases : public TunnelEnds, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Each, TunnelPhases, testing::Values(1, 6));
-
-TEST_P(TunnelPhases, TheFirstLossOnAPathThatHasStoodByIsRepairedAsSoonAsAnyOther) {
-  watches_beat_ = true;
-  run_for(1min);
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, GetParam() * 1ms, 25ms);
-  const Duration sent = now_;
-  is_lost_ = [&](const End& sender) { return &sender == &client_ && (now_ == sent || now_ == sent + 10ms); };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, GetParam() * 1ms, 25ms);
-  EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
-}
-
-TEST_F(TunnelEnds, AReadingComesInTimeThoughItAndTheNextAndTheQuestionAreLost) {
-  watches_beat_ = true;
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
-  const Duration sent = now_;
-  int questions = 0;
-  is_lost_ = [&](const End& sender) {
-    return &sender == &client_ ? now_ == sent || now_ == sent + 10ms : now_ > sent + 5ms && ++questions == 1;
-  };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
-  EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
-}
-
-TEST_P(TunnelPhases, AReadingThatCameLateDoesNotPutOffTheQuestionForTheNext) {
-  watches_beat_ = true;
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, GetParam() * 1ms, 25ms);
-  const Duration sent = now_;
-  is_lost_ = [&](const End& sender) {
-    return &sender == &client_ && (now_ - sent) % 10ms == 0ms && now_ <= sent + 20ms;
-  };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, GetParam() * 1ms, 25ms);
-  EXPECT_THAT(node_.got.at(21), testing::Pair(21, testing::Le(sent + 25ms)));
-}
-
-TEST_F(TunnelEnds, ALostCommandThatNoOtherFollowsComesWithTimeToSpareForAStall) {
-  for (const auto& [time_left, spare] : {std::pair{30ms, 15ms}, std::pair{14ms, 5ms}}) {
-    for (std::uint32_t number = 0; number < 20; ++number) tick(number, 0ms, 25ms);
-    const Duration sent = now_;
-    is_lost_ = [this, sent](const End& sender) { return &sender == &node_ && now_ == sent; };
-    tick(20, 0ms, time_left);
-    client_.tunnel.send({1}, to_bytes(std::uint32_t{21}), now_ + 25ms);
-    run_for(30ms);
-    EXPECT_THAT(client_.got.back(), testing::Pair(20, testing::Le(sent + time_left - spare)));
-  }
-}
-
-TEST_F(TunnelEnds, CommandsThatLeaveLateDoNotUseUpTheCopiesOfOneThatIsLost) {
-  for (std::uint32_t number = 0; number < 45; ++number) tick(number, 0ms, 7ms);
-  const Duration sent = now_;
-  int tries = 0;
-  is_lost_ = [&](const End& sender) { return &sender == &node_ && ++tries <= 3; };
-  tick(45, 0ms, 14ms);
-  run_for(50ms);
-  EXPECT_THAT(client_.got.back(), testing::Pair(45, testing::Le(sent + 14ms)));
-}
-
-TEST_F(TunnelEnds, TheRepairOfALaterCommandDoesNotCostAnEarlierOneItsLastChance) {
-  loss_ = 0.2;
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 2500us, 25ms);
-  loss_ = 0;
-  for (std::uint32_t number = 20; number < 200; ++number) tick(number, 2500us, 25ms);
-  const Duration sent = now_ + 2500us;
-  is_lost_ = [&](const End& sender) { return &sender == &node_ && (now_ - sent) % 10ms == 0ms; };
-  for (std::uint32_t number = 200; number < 205; ++number) tick(number, 2500us, 25ms);
-  EXPECT_THAT(client_.got.at(200), testing::Pair(200, testing::Le(sent + 22ms)));
-}
-
-TEST_F(TunnelEnds, LargeAndFrequentReadingsNeedNoAcknowledgementsOfTheirOwn) {
-  constexpr std::uint32_t readings = 30'000;
-  constexpr Duration period = 3300us;
-  loss_ = 0.01;
-  packets_ = 0;
-  const Duration start = now_;
-  for (std::uint32_t number = 0; number < readings; ++number) {
-    Bytes reading = to_bytes(number);
-    reading.resize(number % 4 == 0 ? 2200 : 150, 0);
-    client_.tunnel.send({1}, reading, client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
-    if (number % 3 == 0) node_.tunnel.send({2}, to_bytes(number), now_ + 25ms);
-    run_for(period);
-  }
-  run_for(100ms);
-  ASSERT_EQ(node_.got.size(), readings);
-  const auto is_late = [&](const auto& got) { return got.second > start + got.first * period + 15ms; };
-  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 3);
-  EXPECT_LT(packets_, readings * 18 / 10);  // They and the commands fill 1.6.
-}
-
-TEST_F(TunnelEnds, CommandsThatAllLeaveLateAddLittleMoreThanADatagramEach) {
-  constexpr std::uint32_t ticks = 1000;
-  loss_ = 0.01;
-  for (const Duration time_left : {4ms, 7ms, 10ms, 13ms, 16ms}) {
-    for (const Duration phase : {2ms, 5ms, 8ms}) {
-      packets_ = 0;
-      for (std::uint32_t number = 0; number < ticks; ++number) tick(number, phase, time_left);
-      EXPECT_LT(packets_, ticks * 35 / 10) << time_left / 1ms << ' ' << phase / 1ms;
-    }
   }
 }
 
