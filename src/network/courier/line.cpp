@@ -82,8 +82,11 @@ void Line::settle(const TickHead& head, Duration now) {
            });
   };
   const auto end = std::remove_if(pieces_.begin(), pieces_.end(), has_come);
-  if (end == pieces_.end()) return;
+  const bool any_has_come = end != pieces_.end();
   pieces_.erase(end, pieces_.end());
+  // A faulty end may acknowledge part of a piece, and those bytes are gone.
+  if (!pieces_.empty()) pieces_.front().bytes.begin = std::max(pieces_.front().bytes.begin, head.received);
+  if (!any_has_come) return;
   answered_at_ = now;
   probes_ = 0;
 }

@@ -277,6 +277,20 @@ TEST_F(LineEnds, AnEndThatClaimsWhatWasNeverSentOrSendsTooMuchBreaksTheProtocol)
   EXPECT_THROW(give({.stamp = 1s}, {0, 9}, Bytes(8)), DecodeError);
 }
 
+TEST_F(LineEnds, AfterPartOfAPieceIsAcknowledgedOnlyTheRestIsRepeated) {
+  lose_next(node_, 1);
+  send(node_, 100, forever);
+  run_for(1ms);
+  Bytes tick;
+  pack(tick, TickHead{.stamp = now_, .received = 60});
+  node_.line.receive(tick, now_, [](ByteView) {});
+  tick.clear();
+  ASSERT_TRUE(node_.line.write(tick, now_ + 1s));
+  ByteView rest = tick;
+  unpack_tick_head(rest);
+  EXPECT_EQ(unpack_piece(rest).offset, 60U);
+}
+
 TEST_F(LineEnds, AnyFramesArriveOnceAndInOrderWhateverTheRadioDoes) {
   for (int weather = 0; weather < 300 && !HasFailure(); ++weather) {
     radio_ = {.delay = up_to(60ms),
