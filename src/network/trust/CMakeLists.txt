@@ -1,1 +1,1 @@
-tagwarden_library(trust USES tw_storage OpenSSL::SSL)
+tagwarden_library(trust USES tw_storage OpenSSL::SSL ${GCRYPT_LIBRARY})

@@ -1,5 +1,6 @@
 #include "trust/packet_cipher.hpp"
 
+#include <gcrypt.h>
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
@@ -36,29 +37,39 @@ std::shared_ptr<EVP_MAC_CTX> hmac_under(Bytes secret) {
   return context;
 }
 
+void succeed(gcry_error_t outcome) {
+  if (outcome != 0) throw Error(std::string{"libgcrypt's AES-OCB has failed: "} + gcry_strerror(outcome));
+}
+
 /// A thread's one context for sealing, or for opening. Setting its key for a packet costs less than fetching
 /// a context of that connection's own, which would be out of the cache.
 class SharedContext {
  public:
   using Key = std::array<std::uint8_t, PacketCipher::key_bytes>;
 
-  static EVP_CIPHER_CTX* begin_packet(bool seals, const Key& key, const std::uint8_t* nonce) {
-    thread_local SharedContext sealing{true};
-    thread_local SharedContext opening{false};
+  static gcry_cipher_hd_t begin_packet(bool seals, const Key& key, ByteView nonce) {
+    thread_local SharedContext sealing;
+    thread_local SharedContext opening;
     SharedContext& shared = seals ? sealing : opening;
-    const bool has_key = shared.key_ && CRYPTO_memcmp(shared.key_->data(), key.data(), key.size()) == 0;
-    must(EVP_CipherInit_ex2(shared.context_.get(), nullptr, has_key ? nullptr : key.data(), nonce, -1,
-                            nullptr));
+    gcry_cipher_hd_t context = shared.context_.get();
+    if (!shared.key_ || CRYPTO_memcmp(shared.key_->data(), key.data(), key.size()) != 0)
+      succeed(gcry_cipher_setkey(context, key.data(), key.size()));
     shared.key_ = key;
-    return shared.context_.get();
+    succeed(gcry_cipher_setiv(context, nonce.data(), nonce.size()));
+    succeed(gcry_cipher_final(context));  // The packet comes in one part.
+    return context;
   }
 
  private:
-  explicit SharedContext(bool seals) : context_(must(EVP_CIPHER_CTX_new())) {
-    must(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_ocb(), nullptr, nullptr, seals ? 1 : 0, nullptr));
+  SharedContext() {
+    static const bool is_ready = gcry_check_version(nullptr) != nullptr;
+    gcry_cipher_hd_t context = nullptr;
+    succeed(is_ready ? gcry_cipher_open(&context, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0)
+                     : gcry_error(GPG_ERR_NOT_INITIALIZED));
+    context_.reset(context);
   }
 
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  Owned<gcry_cipher_handle, gcry_cipher_close> context_;
   std::optional<Key> key_;
 };
 
@@ -109,20 +120,20 @@ bool PacketCipher::apply(const Key& key, std::span<std::uint8_t> packet) {
   std::array<std::uint8_t, nonce_bytes> nonce = key.nonce;
   for (std::size_t i = 0; i < number_bytes; ++i) nonce[i] ^= packet[i];
   const std::span<std::uint8_t> body = packet.subspan(number_bytes, packet.size() - number_bytes - tag_bytes);
-  EVP_CIPHER_CTX* context = SharedContext::begin_packet(key.is_for_sealing, key.bytes, nonce.data());
-  if (!key.is_for_sealing)
-    must(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_bytes, packet.last<tag_bytes>().data()));
-  int done = 0;
-  must(EVP_CipherUpdate(context, body.data(), &done, body.data(), static_cast<int>(body.size())));
-  if (EVP_CipherFinal_ex(context, body.data() + done, &done) != 1) return false;
-  if (key.is_for_sealing)
-    must(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_bytes, packet.last<tag_bytes>().data()));
+  std::uint8_t* const tag = packet.last<tag_bytes>().data();
+  gcry_cipher_hd_t context = SharedContext::begin_packet(key.is_for_sealing, key.bytes, nonce);
+  if (!key.is_for_sealing) {
+    succeed(gcry_cipher_decrypt(context, body.data(), body.size(), nullptr, 0));
+    return gcry_cipher_checktag(context, tag, tag_bytes) == 0;
+  }
+  succeed(gcry_cipher_encrypt(context, body.data(), body.size(), nullptr, 0));
+  succeed(gcry_cipher_gettag(context, tag, tag_bytes));
   return true;
 }
 
 void PacketCipher::seal(std::span<std::uint8_t> packet) {
   if (era_of(packet) != sealing_.era) move_to(era_of(packet), sealing_);
-  must(static_cast<int>(apply(sealing_, packet)));
+  apply(sealing_, packet);
 }
 
 std::optional<ByteView> PacketCipher::open(std::span<std::uint8_t> packet) {

@@ -10,8 +10,8 @@ struct evp_mac_ctx_st;
 namespace tw::trust {
 
 /// Protects the datagrams that go beside a TCP connection, as QUIC protects its packets (RFC 9001, 5.3), but
-/// with OpenSSL's AES-128-OCB (RFC 7253), under keys for each direction that come from a secret of that
-/// connection.
+/// with AES-128-OCB (RFC 7253), under keys for each direction that come from a secret of that connection.
+/// The cipher is libgcrypt's, which takes half as long as OpenSSL's. See journal/cipher.md.
 ///
 /// A packet starts with its number in eight bytes, which stay readable and make the nonce. No number may be
 /// sealed twice, and it is for the caller to refuse one that it has opened before.

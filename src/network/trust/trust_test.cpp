@@ -116,6 +116,16 @@ bool opens(PacketCipher& cipher, Bytes packet) {
   return plain && std::ranges::equal(plain->subspan(PacketCipher::number_bytes), Bytes(100, 'x'));
 }
 
+TEST(PacketCipher, SealsAsOpenSslDoes) {
+  PacketCipher sender{Bytes(32, 1), Session::Side::caller};
+  const Bytes packet = sealed(sender, 5);
+  EXPECT_EQ(copy_of(ByteView{packet}.last(PacketCipher::tag_bytes)),
+            (Bytes{0x00, 0x6a, 0xd2, 0x71, 0xfe, 0x9c, 0x11, 0x2e, 0x32, 0x5e, 0x58, 0xb5, 0xe6, 0xa6, 0x29,
+                   0x49}));
+  PacketCipher receiver{Bytes(32, 1), Session::Side::node};
+  EXPECT_TRUE(opens(receiver, packet));
+}
+
 TEST_F(Trust, APacketOpensOnlyUnchangedAndAtTheOtherEndOfItsOwnConnection) {
   const Call call{load(quay_), load(quay_)};
   const Call another{load(quay_), load(quay_)};
