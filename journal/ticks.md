@@ -1,0 +1,58 @@
+# A tick's datagram
+
+## The problem
+
+A seat's readings and commands went over the courier, which is a general reliable stream. Special cases had been added to it for them: waits for acknowledgements, last chances, questions, doubles and triples.
+A tick took 2.8 to 3.1 datagrams in calm, and 3.75 once commands ran late. So lateness added to the load that caused it, and two equal runs could be 100% and 59% on time.
+A publisher also held fresh readings back once 16 frames lacked receipts, and a third of late readings had waited there.
+
+The aim was **a fixed allowance for each tick: trouble may make it late, but never dearer.** That is at most 2.3 datagrams, with three tries for each message at 1% loss.
+
+## Where the line goes
+
+| Option | Outcome |
+|---|---|
+| A channel beside the call, with keys of its own, for packed readings and commands only | Worked through first. Refusals and takeovers stay on the call, so each switch between the two needs a rule for order. It costs a round trip at a takeover, and needs a second path where UDP is blocked. |
+| Unreliable ticks, with the repeats made by the seat and the shard | The worker would have to handle each repeat and acknowledgement, and large scans would need a second mechanism. |
+| **A line carries all of one call's frames, in the tunnel's datagrams** | Chosen. Nothing switches, so exactly-once rests on the numbers and cursors that it always did. A follower can still pass a call on. |
+
+Ticks count from 2^63, so the tunnel's secret gives them keys that no courier's packet has. Where UDP is blocked, a tick is simply a frame of the courier.
+The lanes that put bytes in order are the courier's.
+
+## Telling loss from lateness
+
+A timer that waits for an acknowledgement fires whenever either end is busy, which is how the courier grew dearer. A tick instead echoes the other end's last stamp, and the time since that came.
+Their sum is a time on the reader's own clock, and all that was sent 2.5 ms before it should have arrived. That holds however long the tick lay in a socket.
+
+## Figures
+
+These are from `line_test`'s simulated radio: 2 to 3 ms each way, a turn each millisecond at both ends, and the field port's sizes. A reading is late after 20 ms, and a command 40 ms after its tag.
+Each row has a million ticks. The allowance for repairs was then one in 16, and is now one in 32.
+
+| Loss | Commands leave after | Datagrams for a tick | Late readings | Late commands |
+|---|---|---|---|---|
+| 0 | 6 to 11 ms | 2.00 | 0 | 0 |
+| 1% | 6 to 11 ms | 2.04 | 1 | 0 |
+| 1% | 6 to 21 ms | 2.01 | 3 | 0 |
+| 1% | 15 to 28 ms | 2.17 | 1 | 140 |
+| 1% | 28 to 34 ms | 2.20 | 0 | 8,123 |
+| 1% | 30 to 80 ms | 1.71 | 2 | Nearly all |
+| 5% | 6 to 21 ms | 2.15 | 125 | 37 |
+| 30% | 6 to 21 ms | 2.26 | 77,968 | 31,578 |
+| 1%, in a surge of three times the readings and scans of 2 KB | 6 to 21 ms | 4.76 | 0 of 3 million | 1 |
+
+The floor is 2.0, or less where two commands share a turn. With repeats, a vehicle sends 430 bytes in a tick and gets 115, and each datagram has 36 more for its tunnel, number, call and tag.
+**Five nines need commands to leave within about 21 ms of their tags.** Later ones have time for two tries or one, and the allowance cannot buy them all a third.
+
+## What went wrong
+
+- The first version left 55 readings in a million late, and the node sent 10% more than it should. There were two causes.
+  - The courier's way of finding a beat, which I had kept, did not let a late packet put the next question off. Once a repair rode with the next tick, every later tick was asked for, until the allowance was empty. The beat now comes from the sender's stamps, and each tick starts the wait afresh.
+  - A question that arrived just after the next tick had left did nothing, since the lost piece had just been repeated. Now any sign that the first try has failed brings a piece up to three tries. That also took late commands at 15 to 28 ms from 600 to 140 in a million, together with twice the guesses.
+- With reordering a tick took 2.37 datagrams. I blamed repairs that were free because a later tick had overtaken them, and made those wait for a round trip. The figure did not move: it was simply the sum of the allowances. Halving that for repairs caps it at 2.29.
+- libFuzzer found within a minute that an end which acknowledged half a piece made the other read outside its buffer. No honest end does that, so the random tests could not. Seeded mutations had not been run yet.
+
+## What was deleted
+
+The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Eleven tests of those went with them, and `line_test` has their cases for lines.
+A client without a line has each loss repaired as soon as may be, which takes more packets.
