@@ -54,5 +54,5 @@ The floor is 2.0, or less where two commands share a turn. With repeats, a vehic
 
 ## What was deleted
 
-The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Eleven tests of those went with them, and `line_test` has their cases for lines.
+The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Ten tests of those went with them, and `line_test` has such cases for lines.
 A client without a line has each loss repaired as soon as may be, which takes more packets.
