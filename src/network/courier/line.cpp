@@ -82,8 +82,11 @@ void Line::settle(const TickHead& head, Duration now) {
            });
   };
   const auto end = std::remove_if(pieces_.begin(), pieces_.end(), has_come);
-  if (end == pieces_.end()) return;
+  const bool any_has_come = end != pieces_.end();
   pieces_.erase(end, pieces_.end());
+  // A faulty end may acknowledge part of a piece, and those bytes are gone.
+  if (!pieces_.empty()) pieces_.front().bytes.begin = std::max(pieces_.front().bytes.begin, head.received);
+  if (!any_has_come) return;
   answered_at_ = now;
   probes_ = 0;
 }
@@ -117,7 +120,7 @@ void Line::plan_answer(const TickHead& head, bool has_news, Duration now) {
   ack_due_ = std::min(ack_due_, at_once ? now : now + (head.wants_ack ? hurried_ack_wait : ack_wait));
   // Commands leave when they are ready, so only readings keep a beat.
   if (is_at_node_ && head.is_fresh && head.stamp == heard_)
-    ask_at_ = later_by(now + unevenness + jitter_of_beat, pulse_.hear(head.stamp));
+    ask_at_ = later_by(now + unevenness + jitter_of_beat, beat_.hear(head.stamp));
   due_ = next_due();
 }
 

@@ -173,6 +173,19 @@ TEST_F(LineEnds, AReadingThatIsLostTwiceIsStillInTime) {
   EXPECT_EQ(node_.late, 0U);
 }
 
+TEST_F(LineEnds, CommandsThatLeaveLateDoNotUseUpTheRepairOfOneThatIsLost) {
+  drive(500, 31ms, 33ms);
+  run_for(20ms);
+  vehicle_.late = 0;
+  lose_next(node_, 2);
+  send(node_, 44, now_ + 20ms);
+  run_for(8ms);
+  send(vehicle_, 100, forever);
+  run_for(100ms);
+  EXPECT_EQ(vehicle_.late, 0U);
+  expect_all_delivered_and_silence();
+}
+
 TEST_F(LineEnds, TheNodeAsksForAReadingThatIsOverdue) {
   for (int tick = 0; tick < 20; ++tick) {
     send(vehicle_, 100, forever);
@@ -262,6 +275,20 @@ TEST_F(LineEnds, AnEndThatClaimsWhatWasNeverSentOrSendsTooMuchBreaksTheProtocol)
   EXPECT_THROW(give({.stamp = 1s}, {0, 4}, to_bytes(std::uint32_t{101})), DecodeError);
   EXPECT_THROW(give({.stamp = 1s}, {2 * lane_span, 2 * lane_span + 1}, Bytes(1)), DecodeError);
   EXPECT_THROW(give({.stamp = 1s}, {0, 9}, Bytes(8)), DecodeError);
+}
+
+TEST_F(LineEnds, AfterPartOfAPieceIsAcknowledgedOnlyTheRestIsRepeated) {
+  lose_next(node_, 1);
+  send(node_, 100, forever);
+  run_for(1ms);
+  Bytes tick;
+  pack(tick, TickHead{.stamp = now_, .received = 60});
+  node_.line.receive(tick, now_, [](ByteView) {});
+  tick.clear();
+  ASSERT_TRUE(node_.line.write(tick, now_ + 1s));
+  ByteView rest = tick;
+  unpack_tick_head(rest);
+  EXPECT_EQ(unpack_piece(rest).offset, 60U);
 }
 
 TEST_F(LineEnds, AnyFramesArriveOnceAndInOrderWhateverTheRadioDoes) {
