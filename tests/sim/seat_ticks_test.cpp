@@ -51,9 +51,12 @@ class SeatTicks : public testing::Test, public LogProbe {
     zone_.run_until(1s);
   }
 
-  void appended(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& /*entry*/, Term /*term*/) override {}
+  void appended(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& /*entry*/, Term /*term*/) override {
+  }
   void synced(NodeId /*node*/, ShardId /*shard*/, Index /*index*/, Term /*term*/) override {}
-  void was_read(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& entry) override { ++reads_[entry.index]; }
+  void was_read(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& entry) override {
+    ++reads_[entry.index];
+  }
 
   void call(Holder& holder) {
     holder.call = zone_.connect(zone_.find("pose[0]").shard, 0, [&holder](const auto& reply) {
@@ -80,19 +83,22 @@ class SeatTicks : public testing::Test, public LogProbe {
 
   void subscribe(Holder& holder, std::optional<protocol::Cursor> cursor) {
     const Placement guard = zone_.find(holder.seat.name_of("guard"));
-    zone_.request(holder.call,
-                  protocol::Subscribe{
-                      .channels = {zone_.plan().shards[guard.shard].federates[guard.federate].outputs[0].first_channel},
-                      .cursor = cursor,
-                      .ticket = protocol::Ticket{holder.seat.pool, holder.seat.holder, holder.seat.since},
-                      .packed = true});
+    zone_.request(
+        holder.call,
+        protocol::Subscribe{
+            .channels = {zone_.plan().shards[guard.shard].federates[guard.federate].outputs[0].first_channel},
+            .cursor = cursor,
+            .ticket = protocol::Ticket{holder.seat.pool, holder.seat.holder, holder.seat.since},
+            .packed = true});
   }
 
   void send_pose(const Holder& holder, std::uint64_t number, Time tenure) {
     Bytes frame;
     const Bytes pose = to_bytes(1);
     protocol::ReadingsWriter{frame, number, tenure}.add(
-        {.federate = zone_.find(holder.seat.name_of("pose")).federate, .payload = pose, .tag = Tag{zone_.now() + 100ms}});
+        {.federate = zone_.find(holder.seat.name_of("pose")).federate,
+         .payload = pose,
+         .tag = Tag{zone_.now() + 100ms}});
     zone_.send_frame(holder.call, std::move(frame));
   }
 
@@ -113,7 +119,8 @@ TEST_F(SeatTicks, ReadingsGetTheirReceiptsWithoutEntriesOfTheirOwn) {
     return zone_.host(0).counters().batches - before;
   };
   const std::uint64_t for_ticks = entries_in([](std::uint64_t /*number*/) {});
-  EXPECT_LE(entries_in([&](std::uint64_t number) { send_pose(holder, number, holder.seat.since.time); }), for_ticks + 10);
+  EXPECT_LE(entries_in([&](std::uint64_t number) { send_pose(holder, number, holder.seat.since.time); }),
+            for_ticks + 10);
   zone_.run_for(30ms);
   EXPECT_EQ(holder.saved, 500);
 }
@@ -142,8 +149,8 @@ TEST_F(SeatTicks, HoldersThatComeBackOneByOneMissNothingAndShareOneScanOfTheLog)
     subscribe(holder, holder.cursor);
     zone_.run_for(5ms);
   }
-  // The other is the pass of those that keep up.
-  EXPECT_THAT(reads_, testing::Each(testing::Pair(testing::_, testing::Le(2))));
+  // The others are the pass of those that keep up, and the incident log's.
+  EXPECT_THAT(reads_, testing::Each(testing::Pair(testing::_, testing::Le(3))));
   const Time back_at = zone_.now();
   zone_.run_for(100ms);
   for (const Holder& holder : holders_) {
@@ -159,7 +166,8 @@ TEST_F(SeatTicks, TheStatusHasWhatAHolderReportsUntilThatIsTwoSecondsOld) {
     const auto answer = zone_.ask(zone_.find("pose[0]").shard, protocol::GetStatus{});
     return std::get<protocol::ShardStatus>(answer.value()).fleet;
   };
-  zone_.request(holder.call, protocol::TellCommands{{.fresh = 20, .late = 4, .worst_age = 53ms, .is_stopped = true}});
+  zone_.request(holder.call,
+                protocol::TellCommands{{.fresh = 20, .late = 4, .worst_age = 53ms, .is_stopped = true}});
   zone_.request(holder.call, protocol::TellCommands{{.fresh = 5, .missing = 1, .worst_age = 9ms}});
   EXPECT_THAT(fleet().commands, testing::FieldsAre(25, 4, 1, 53ms, false));
   EXPECT_EQ(fleet().starved.at(0).vehicle, "AGV-1");

@@ -19,6 +19,7 @@ constexpr std::size_t failures_per_second = 200;
 constexpr std::size_t reports_per_second = 10;
 /// Without a limit, callers that redial at once would keep a round from ever ending.
 constexpr std::size_t calls_per_round = 64;
+constexpr std::size_t clients_per_round = 4;
 
 Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port) {
   asio::io_context io;
@@ -53,7 +54,7 @@ struct Listener::NextRound final : EventLoop::Member {
   explicit NextRound(Listener& owner) : listener(&owner) {}
   void flush() override {}
   void resume() override {
-    if (listener != nullptr) listener->accept();
+    if (listener != nullptr) listener->begin_round();
   }
 
   Listener* listener;
@@ -86,7 +87,9 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
 
 Listener::~Listener() {
   next_round_->listener = nullptr;
-  for (const Call& call : calls_) call.connection->close();
+  for (const Call& call : calls_) {
+    if (call.connection) call.connection->close();
+  }
 }
 
 void Listener::accept() {
@@ -105,9 +108,31 @@ void Listener::accept() {
     // nothing.
     if (!error && (failed == failures_.end() || failed->second < failures_per_second) && !has_hung_up(socket))
       take_call(std::move(socket), from);
-    if (++accepted_ % calls_per_round == 0) return loop_.resume_next_round(next_round_);
-    accept();
+    is_accepting_ = ++accepted_ % calls_per_round != 0;
+    is_accepting_ ? accept() : ask_for_round();
   });
+}
+
+void Listener::ask_for_round() {
+  if (!std::exchange(has_asked_for_round_, true)) loop_.resume_next_round(next_round_);
+}
+
+void Listener::begin_round() {
+  has_asked_for_round_ = false;
+  // A node's call may be among those that have yet to be accepted.
+  for (std::size_t left = is_accepting_ ? clients_per_round : 1; left > 0 && !queue_.empty();
+       queue_.pop_front()) {
+    const auto& [socket, call] = queue_.front();
+    if (socket.expired()) continue;
+    if (has_hung_up(*call->unanswered)) {
+      forget(call);
+    } else {
+      answer(call);
+      --left;
+    }
+  }
+  if (!queue_.empty()) ask_for_round();
+  if (!std::exchange(is_accepting_, true)) accept();
 }
 
 void Listener::take_call(Tcp::socket socket, const std::string& from) {
@@ -115,7 +140,27 @@ void Listener::take_call(Tcp::socket socket, const std::string& from) {
   const auto call = calls_.insert(
       calls_.end(), {.from = from, .due = std::chrono::steady_clock::now() + time_to_say_hello});
   ++calls_from_[from];
-  Stream stream{std::move(socket), framing::FrameReader{protocol::max_handshake_bytes}};
+  call->unanswered = std::make_shared<Tcp::socket>(std::move(socket));
+  if (!station_.credentials) return answer(call);
+  call->unanswered->async_wait(Tcp::socket::wait_read,
+                               [this, call, still = std::weak_ptr{call->unanswered}](ErrorCode /*error*/) {
+                                 if (!still.expired()) sort(call);
+                               });
+}
+
+void Listener::sort(Calls::iterator call) {
+  std::array<std::uint8_t, 1024> first{};
+  const ssize_t size =
+      ::recv(call->unanswered->native_handle(), first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (!trust::Session::is_begun_by_client(ByteView{first}.first(std::max<ssize_t>(size, 0))))
+    return answer(call);
+  queue_.emplace_back(call->unanswered, call);
+  ask_for_round();
+}
+
+void Listener::answer(Calls::iterator call) {
+  Stream stream{std::move(*std::exchange(call->unanswered, nullptr)),
+                framing::FrameReader{protocol::max_handshake_bytes}};
   if (station_.credentials)
     stream.session = std::make_unique<trust::Session>(station_.credentials, trust::Session::Side::node);
   const auto on_closed = [this, call](const std::string& reason, bool fault) {
@@ -140,7 +185,7 @@ void Listener::make_room() {
   const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
   const auto oldest = std::ranges::find(calls_, most->first, &Call::from);
   // A silent call has cost no work, and counting it would shut out the others at its address.
-  if (oldest->connection->is_shaking_hands()) ++failures_[oldest->from];
+  if (oldest->connection && oldest->connection->is_shaking_hands()) ++failures_[oldest->from];
   report(oldest, "too many calls are under way");
   forget(oldest);
 }
@@ -190,7 +235,7 @@ void Listener::turn_away(Calls::iterator call, const std::string& reason) {
 }
 
 void Listener::forget(Calls::iterator call) {
-  call->connection->close();
+  if (call->connection) call->connection->close();
   if (--calls_from_[call->from] == 0) calls_from_.erase(call->from);
   calls_.erase(call);
 }

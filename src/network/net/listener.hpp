@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -11,6 +12,9 @@ namespace tw::net {
 
 /// A node's one port. It does each caller's TLS handshake and reads its Hello, turns away those that do not
 /// belong, and passes on the rest. Whoever takes a call sends the Welcome.
+///
+/// A handshake takes a millisecond, and a whole fleet calls a node that starts. So clients wait in a queue,
+/// and nodes and operators go ahead of them.
 class Listener {
  public:
   /// Takes the stream, or returns why it will not.
@@ -29,6 +33,7 @@ class Listener {
  private:
   struct Call {
     std::string from;
+    std::shared_ptr<Tcp::socket> unanswered;  // It has this until it has a connection.
     std::shared_ptr<Connection> connection;
     std::chrono::steady_clock::time_point due;
   };
@@ -39,6 +44,10 @@ class Listener {
 
   void accept();
   void take_call(Tcp::socket socket, const std::string& from);
+  void sort(Calls::iterator call);
+  void answer(Calls::iterator call);
+  void begin_round();
+  void ask_for_round();
   void make_room();
   void on_hello(Calls::iterator call, ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView frame, const trust::Peer* caller) const;
@@ -59,7 +68,10 @@ class Listener {
   asio::steady_timer sweep_;
   std::shared_ptr<NextRound> next_round_;
   std::size_t accepted_ = 0;
-  Calls calls_;                                    // Oldest first.
+  Calls calls_;                                                               // Oldest first.
+  std::deque<std::pair<std::weak_ptr<Tcp::socket>, Calls::iterator>> queue_;  // Expired once forgotten.
+  bool is_accepting_ = true;
+  bool has_asked_for_round_ = false;
   std::map<std::string, std::size_t> calls_from_;  // How many of those each address has.
   std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
   std::size_t reports_ = 0;                        // In this second.

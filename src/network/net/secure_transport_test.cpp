@@ -48,6 +48,28 @@ TEST_F(SecureNetwork, CallsThatWereGivenUpDuringAPauseAreNotHeldAgainstTheirHost
   EXPECT_THAT(node(0).warnings, ElementsAre(HasSubstr("only callers with a certificate")));
 }
 
+TEST_F(SecureNetwork, ANodeGoesAheadOfTheClientsThatCalledBeforeIt) {
+  const trust::Holder vehicle{trust::Role::client, "AGV-1"};
+  authority_.issue(vehicle);
+  const auto first_bytes_of = [&](const trust::Holder& holder) {
+    trust::Session session{std::make_shared<trust::Credentials>(trust::identity_file(keys_.path(), holder)),
+                           trust::Session::Side::caller};
+    ByteView nothing;
+    session.open(nothing, {});
+    return session.outgoing;
+  };
+  const Bytes of_vehicle = first_bytes_of(vehicle);
+  std::list<Tcp::socket> fleet;
+  while (fleet.size() < 100) fleet.push_back(call(0, of_vehicle));
+  const Tcp::socket peer = call(0, first_bytes_of(trust::node_holder("n1")));
+  const auto answered = [&] {
+    return std::ranges::count_if(fleet, [](const Tcp::socket& each) { return each.available() > 0; });
+  };
+  run_until([&] { return peer.available() > 0; });
+  EXPECT_LT(answered(), 50);
+  run_until([&] { return answered() == 100; });
+}
+
 TEST_F(SecureNetwork, RehearsedLossAndDelayLoseNoFrame) {
   connect(0, 1);
   for (const NodeId id : {0, 1}) node(id).transport.impair({.delay = 1ms, .loss = 0.2});

@@ -1,5 +1,6 @@
 #include "trust/session.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 #include "trust/certificate.hpp"
@@ -9,6 +10,11 @@ namespace {
 
 /// AES-GCM is good for about 2^24 records under one key, and OpenSSL 3.0 does not count them.
 constexpr std::size_t records_per_key = std::size_t{1} << 20U;
+
+constexpr std::uint8_t handshake_record = 22;
+/// A list of one protocol, as a caller offers it by ALPN.
+constexpr std::array<std::uint8_t, 14> of_staff{13,  't', 'a', 'g', 'w', 'a', 'r',
+                                                'd', 'e', 'n', '/', 'o', 'p', 's'};
 
 }  // namespace
 
@@ -60,12 +66,19 @@ Session::Session(std::shared_ptr<Credentials> credentials, Side side)
   SSL_set_bio(ssl_.get(), stream, stream);
   if (side == Side::caller) {
     SSL_set_connect_state(ssl_.get());
+    if (credentials_->holder().role != Role::client)
+      must(SSL_set_alpn_protos(ssl_.get(), of_staff.data(), of_staff.size()) == 0 ? 1 : 0);
   } else {
     SSL_set_accept_state(ssl_.get());
   }
 }
 
 Session::~Session() = default;
+
+bool Session::is_begun_by_client(ByteView first_bytes) {
+  return !first_bytes.empty() && first_bytes.front() == handshake_record &&
+         std::ranges::search(first_bytes, of_staff).empty();
+}
 
 std::size_t Session::open(ByteView& wire, std::span<std::uint8_t> plain) {
   ERR_clear_error();

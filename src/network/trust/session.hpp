@@ -23,6 +23,10 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
+  /// Whether a caller's first bytes begin a handshake, and do not say that it is a node or an operator. That
+  /// proves nothing, and may decide only whose turn it is.
+  static bool is_begun_by_client(ByteView first_bytes);
+
   /// Takes bytes from the front of `wire`, and returns how many it has put in `plain`. Zero means that it has
   /// used up `wire`. Throws Error; `outgoing` then holds the reason for the other side.
   std::size_t open(ByteView& wire, std::span<std::uint8_t> plain);

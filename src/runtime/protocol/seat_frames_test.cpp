@@ -8,12 +8,13 @@ namespace {
 using namespace std::chrono_literals;
 
 const Bytes scan(300, 7);
-const std::vector<ItemView> readings{{.federate = 700, .payload = scan, .tag = Tag{9h}, .progress = Tag{9h + 10ms}},
-                                     {.federate = 0, .payload = ByteView{}, .tag = Tag{-5ms, 3}},
-                                     {.federate = none, .progress = Tag::never()},
-                                     {.federate = 1, .progress = Tag{Time::min(), 1}},
-                                     {.federate = 2},
-                                     {.federate = 2, .sign = Sign::parked}};
+const std::vector<ItemView> readings{
+    {.federate = 700, .payload = scan, .tag = Tag{9h}, .progress = Tag{9h + 10ms}},
+    {.federate = 0, .payload = ByteView{}, .tag = Tag{-5ms, 3}},
+    {.federate = none, .progress = Tag::never()},
+    {.federate = 1, .progress = Tag{Time::min(), 1}},
+    {.federate = 2},
+    {.federate = 2, .sign = Sign::parked}};
 
 Bytes frame_of_readings() {
   Bytes frame;
@@ -76,9 +77,10 @@ TEST(SeatFrames, EachFrameOfCommandsStandsAlone) {
     for (const auto& [channel, tag, size] : sent) writer.add(channel, tag, ByteView{scan}.first(size));
     EXPECT_EQ(writer.empty(), sent.empty());
     std::vector<Command> got;
-    const Cursor after = read_commands(writer.finish({77, 2}), [&](std::uint32_t channel, Tag tag, ByteView payload) {
-      got.emplace_back(channel, tag, payload.size());
-    });
+    const Cursor after =
+        read_commands(writer.finish({77, 2}), [&](std::uint32_t channel, Tag tag, ByteView payload) {
+          got.emplace_back(channel, tag, payload.size());
+        });
     EXPECT_EQ(got, sent);
     EXPECT_EQ(after, (Cursor{77, 2}));
   }
