@@ -38,7 +38,7 @@ std::shared_ptr<EVP_MAC_CTX> hmac_under(Bytes secret) {
 }
 
 void succeed(gcry_error_t outcome) {
-  if (outcome != 0) throw Error(std::string{"libgcrypt's AES-OCB has failed: "} + gcry_strerror(outcome));
+  if (outcome != 0) throw Error("libgcrypt's AES-OCB has failed: {}", gcry_strerror(outcome));
 }
 
 /// A thread's one context for sealing, or for opening. Setting its key for a packet costs less than fetching
