@@ -16,6 +16,7 @@ constexpr Duration after_temporary_refusal = 100ms;
 /// The difference leaves time to repair a lost promise.
 constexpr Duration silence_promised = 100ms;
 constexpr Duration between_promises = 40ms;
+constexpr Duration until_reminder = 200us;
 constexpr Duration between_reviews = 250ms;
 /// Sooner than a review or the link's own ping, so that both go with a tick's readings.
 constexpr Duration between_reports = 220ms;
@@ -73,6 +74,7 @@ HeldSeat::~HeldSeat() {
   hub_->run([&] {
     alive_.reset();
     review_.reset();
+    reminder_.reset();
     link_.reset();
   });
   core_.give_up();
@@ -166,7 +168,7 @@ void HeldSeat::flush() {
   });
 }
 
-const Received* HeldSeat::take_command() {
+const Received* HeldSeat::next_command() {
   const std::unique_lock lock = enter();
   const bool has_one = core_.take_command(command_);
   if (!has_one && failure_) std::rethrow_exception(failure_);
@@ -178,6 +180,15 @@ const Received* HeldSeat::take_command() {
     releases_->record({layout_.shard, layout_.commander, command_.tag.time, now});
   }
   return &command_;
+}
+
+void HeldSeat::remind_soon() {
+  if (!common_.options.on_arrival) return;
+  boost::asio::post(thread_.io, [this, alive = std::weak_ptr(alive_)] {
+    if (alive.expired()) return;
+    if (!reminder_) reminder_.emplace(thread_.io, common_.options.on_arrival);
+    reminder_->set(until_reminder);
+  });
 }
 
 void HeldSeat::count_command(Duration age, bool is_fresh) {
@@ -207,7 +218,7 @@ void HeldSeat::sign_off(Sign why) {
   while (changed_.wait_until(lock, instant_in(common_.options.schedule.deadline), has_news) &&
          core_.unread_bytes() > 0) {
     lock.unlock();
-    take_command();
+    next_command();
     lock.lock();
   }
 }

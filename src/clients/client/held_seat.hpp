@@ -52,7 +52,9 @@ class HeldSeat {
   void flush();
   [[nodiscard]] bool has_news() const { return has_news_.load(std::memory_order_relaxed); }
   /// It lasts until the next call. Null if there is none.
-  const Received* next_command() { return has_news() ? take_command() : nullptr; }
+  const Received* next_command();
+  /// A command has been left unread, so the program is to hear of its arrival again.
+  void remind_soon();
   /// How the watchdog has judged that command.
   void count_command(Duration age, bool is_fresh);
   void begin_sign_off(Sign why);
@@ -85,7 +87,6 @@ class HeldSeat {
   [[nodiscard]] Layout look_up(Hub& hub, Source& source) const;
   /// Throws if the seat is lost first, or the timeout passes.
   void wait(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
-  const Received* take_command();
   void add_promise(const Port& port, Tag next);
 
   // These run on the hub's thread.
@@ -144,6 +145,7 @@ class HeldSeat {
   std::optional<Duration> told_clock_;  // On this connection.
   std::string temporary_refusal_;
   std::optional<Alarm> review_;
+  std::optional<Alarm> reminder_;
   bool is_crossing_ = false;
   std::jthread crossing_;
 };

@@ -50,14 +50,13 @@ class NodeTunnel::TunnelledCall final : public Call {
   void send_by(ByteView frame, Duration arrive_by) override {
     if (!state_->line) return tunnel_->send({number_}, frame);
     state_->line->send(frame, arrive_by);
-    if (tunnel_->tunnel_) tunnel_->ticks_at_ = Duration{};
+    tunnel_->ticks_at_ = Duration{};
     tunnel_->thread_.stir(*tunnel_);
   }
 
   [[nodiscard]] bool fetch_ahead(unsigned depth) const override {
     if (depth == 0) {
       prefetch<2>(tunnel_.get());
-      prefetch(&tunnel_->topology_);
       prefetch_all(state_.get());
     } else if (state_->line) {
       state_->line->fetch_ahead();
@@ -178,6 +177,7 @@ void NodeTunnel::set_up(const net::TunnelOffer& offer) {
   }
   tunnel_->try_datagrams(net::largest_datagram_beside(connection_->socket()), steady_time());
   heard_at_ = progress_at_ = steady_now();
+  is_set_up_ = true;
   ticks_at_ = Duration{};
   for (const auto& [head, body] : std::exchange(early_, {})) tunnel_->send(head, body);
   pump_soon();
@@ -327,7 +327,6 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
                           has_datagrams() ? usual_tick_bytes / 4 : 0);
     if (!receives && !writes) return false;
     prefetch_between(&heard_at_, reinterpret_cast<const char*>(&tunnel_) + net::Tunnel::tick_bytes);
-    prefetch(&topology_);  // Beside it is whether there is a tunnel.
     return true;
   }
   if (depth == 2 && node_) prefetch(&node_->lapsed);
@@ -353,6 +352,7 @@ void NodeTunnel::take_turn(bool has_datagrams) {
   unlink();
   if (ended_) return;
   const bool writes = std::exchange(has_news_, false) || now >= writes_at_;
+  if (!is_set_up_) ticks_at_ = forever;
   const bool ticks = now >= ticks_at_;
   if ((writes || ticks) && has_lapsed()) return end(lapsed_node);
   Bytes& out = thread_.writer.bytes();

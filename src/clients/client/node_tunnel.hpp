@@ -22,7 +22,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
 
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool has_ended() const { return ended_; }
-  [[nodiscard]] bool was_set_up() const { return tunnel_.has_value(); }
+  [[nodiscard]] bool was_set_up() const { return is_set_up_; }
   [[nodiscard]] bool awaits_dialling() const { return !connection_ && !ended_ && !calls_.empty(); }
   /// It has been dialled, and may well be set up soon.
   [[nodiscard]] bool is_shaking_hands() const;
@@ -70,6 +70,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   // What each packet needs comes first, since the thread fetches that ahead.
   IoThread& thread_;
   int socket_ = -1;
+  bool is_set_up_ = false;
   bool has_news_ = false;  // Since the tunnel last wrote.
   bool has_stream_packets_ = false;
   bool has_had_datagram_ = false;

@@ -246,7 +246,10 @@ class RawRoamer::Journey {
   }
 
   void read_commands(Stay& stay) {
-    while (stay.seat && stay.watch != nullptr) {
+    while (stay.seat && stay.watch != nullptr && stay.seat->has_news()) {
+      const std::size_t device = stay.watch - watches_.data();
+      // Waiting here would hold up the other vehicles of this thread.
+      if (watchdog_.must_wait(device)) return stay.seat->remind_soon();
       const Received* command = nullptr;
       attempt(stay, [&] { command = stay.seat->next_command(); });
       if (command == nullptr) return;
@@ -260,7 +263,6 @@ class RawRoamer::Journey {
         watch.counts = true;
         obey_all();
       };
-      const std::size_t device = &watch - watches_.data();
       const Age age = client_.age(command->tag);
       watchdog_.supervise(command->tag, age, act, device);
       if (stay.seat) stay.seat->count_command(age, was_fresh);
