@@ -142,6 +142,7 @@ TEST_F(SeatTicks, HoldersThatComeBackOneByOneMissNothingAndShareOneScanOfTheLog)
     zone_.run_for(15ms);
     zone_.disconnect(holder.call);
   }
+  const Index left_at = reads_.rbegin()->first;
   zone_.run_for(300ms);
   reads_.clear();
   for (Holder& holder : holders_) {
@@ -149,8 +150,8 @@ TEST_F(SeatTicks, HoldersThatComeBackOneByOneMissNothingAndShareOneScanOfTheLog)
     subscribe(holder, holder.cursor);
     zone_.run_for(5ms);
   }
-  // The others are the pass of those that keep up, and the incident log's.
-  EXPECT_THAT(reads_, testing::Each(testing::Pair(testing::_, testing::Le(3))));
+  ASSERT_LT(reads_.begin()->first, left_at - 50);
+  for (Index index = reads_.begin()->first; index <= left_at; ++index) EXPECT_EQ(reads_[index], 1) << index;
   const Time back_at = zone_.now();
   zone_.run_for(100ms);
   for (const Holder& holder : holders_) {
