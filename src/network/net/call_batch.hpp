@@ -12,10 +12,6 @@
 namespace tw::net {
 
 class CallBatch;
-inline int knob() {
-  static const int it = std::getenv("TW_INTAKE") ? std::atoi(std::getenv("TW_INTAKE")) : 0;
-  return it;
-}
 
 /// Takes batches from any thread.
 class BatchTaker {
@@ -98,9 +94,7 @@ class CallBatch {
   static bool can_wait(ByteView frame) {
     constexpr std::uint8_t report_kind =
         boost::mp11::mp_find<protocol::Request, protocol::TellCommands>::value;
-    return protocol::is_of_kind(frame, protocol::readings_kind) || protocol::is_of_kind(frame, report_kind) ||
-           (knob() >= 1 &&
-            protocol::is_of_kind(frame, boost::mp11::mp_find<protocol::Request, protocol::GetStatus>::value));
+    return protocol::is_of_kind(frame, protocol::readings_kind) || protocol::is_of_kind(frame, report_kind);
   }
 
   std::vector<Word> words_;

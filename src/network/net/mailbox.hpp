@@ -34,11 +34,6 @@ class Mailbox final : public BatchTaker {
     return !calls_for_owner();
   }
 
-  bool holds_awaited() {
-    const std::scoped_lock lock(mutex_);
-    return holds_awaited_;
-  }
-
   /// For the owner. `serve` gets each batch, in order.
   template <class Serve>
   void empty(Serve serve) {

@@ -39,7 +39,6 @@ class Transport final : public shard::Network {
 
   /// Follows the loop's `receive`, for the clients that come through tunnels.
   void receive() { desk_.receive(); }
-  bool is_awaited() { return desk_.mailbox().holds_awaited(); }
   /// Comes before the loop's `sleep`, and returns false if a client is waiting already. `ends_by_next_cycle`:
   /// seats' readings lose nothing if they wait for the end of that sleep.
   bool may_sleep(bool ends_by_next_cycle) {

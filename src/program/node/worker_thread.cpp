@@ -277,14 +277,10 @@ Duration WorkerThread::longest_nap() const {
 void WorkerThread::loop() {
   Duration woke = clock_.monotonic();
   Duration published{};
-  Duration intake_at{};
   while (true) {
     ask_for_priority();
     loop_.receive();
-    if (net::knob() < 2 || transport_.is_awaited() || clock_.monotonic() >= intake_at) {
-      transport_.receive();
-      intake_at = forever;
-    }
+    transport_.receive();
     if (around_.snapshots.was_resumed()) {
       // The logger's thread would not get to it.
       std::fputs("this machine has been resumed from a snapshot or migrated, so the node starts again\n",
@@ -298,13 +294,6 @@ void WorkerThread::loop() {
     const Duration rest = worker_->poll();
     heed_verdicts();
     const Duration polled = clock_.monotonic();
-    {
-      Duration at = polled + std::min<Duration>(rest, 5ms);
-      if (net::knob() >= 3 && rest == Duration{} && worker_->has_no_cycle_before(polled + 400us))
-        at = polled + 200us + 1ms;
-      if (!worker_->has_no_cycle_before(polled)) at = {};
-      intake_at = std::min(intake_at, at - 100us);
-    }
     const Duration until_fault = rehearsal_.poll(*worker_, copies_);
     const Duration until_packet = transport_.flush();
     if (retiring_ && worker_->retired()) return;
