@@ -70,7 +70,7 @@ class CallBatch {
     is_awaited_ = is_awaited_ || word != CallWord::frame || !can_wait(body);
   }
 
-  /// Whether it has anything but seats' readings and reports, which need no answer before the next cycle.
+  /// Whether it has anything but readings, reports and pings, which can wait for the next cycle of a zone.
   [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   [[nodiscard]] std::span<const Word> words() const { return words_; }
 
@@ -92,9 +92,10 @@ class CallBatch {
 
  private:
   static bool can_wait(ByteView frame) {
-    constexpr std::uint8_t report_kind =
-        boost::mp11::mp_find<protocol::Request, protocol::TellCommands>::value;
-    return protocol::is_of_kind(frame, protocol::readings_kind) || protocol::is_of_kind(frame, report_kind);
+    using boost::mp11::mp_find;
+    return protocol::is_of_kind(frame, protocol::readings_kind) ||
+           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::TellCommands>::value) ||
+           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::GetStatus>::value);
   }
 
   std::vector<Word> words_;

@@ -25,7 +25,7 @@ class MailboxTest : public testing::Test {
   }
 
   const Bytes readings_{protocol::readings_kind, 1, 0};
-  const Bytes question_ = to_bytes(protocol::Request{protocol::GetStatus{}});
+  const Bytes question_ = to_bytes(protocol::Request{protocol::GetProgress{}});
   EventLoop loop_;
   Mailbox mailbox_{loop_};
   OpenBatches batches_;
