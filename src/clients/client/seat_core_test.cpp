@@ -23,7 +23,7 @@ struct Seen {
 
 using AllSeen = std::vector<Seen>;
 
-void add(SeatCore& core, std::uint32_t port, std::uint8_t value, Duration stale_at = forever) {
+void add_reading(SeatCore& core, std::uint32_t port, std::uint8_t value, Duration stale_at = forever) {
   core.add({port, ByteView{&value, 1}, Tag{value * 1ms}, Tag{(value + 1) * 1ms}}, stale_at);
 }
 
@@ -41,7 +41,7 @@ AllSeen written(SeatCore& core, Duration now) {
   return all;
 }
 
-SeatCore opened(std::size_t window_bytes = 1U << 16U) {
+SeatCore open_core(std::size_t window_bytes = 1U << 16U) {
   SeatCore core{window_bytes};
   core.on_connected();
   core.on_opened(0);
@@ -49,11 +49,11 @@ SeatCore opened(std::size_t window_bytes = 1U << 16U) {
 }
 
 TEST(SeatCore, AReadingGoesAtOnceAndIsKeptUntilItIsSaved) {
-  SeatCore core = opened(150);
-  add(core, 7, 1);
-  add(core, 8, 2);
+  SeatCore core = open_core(150);
+  add_reading(core, 7, 1);
+  add_reading(core, 8, 2);
   EXPECT_EQ(written(core, 0s), (AllSeen{{1, 7, 1, 2ms}, {2, 8, 2, 3ms}}));
-  add(core, 7, 3);
+  add_reading(core, 7, 3);
   EXPECT_EQ(written(core, 0s), (AllSeen{{3, 7, 3, 4ms}}));
   EXPECT_TRUE(core.is_full());
   core.on_receipt(2);
@@ -63,8 +63,8 @@ TEST(SeatCore, AReadingGoesAtOnceAndIsKeptUntilItIsSaved) {
 }
 
 TEST(SeatCore, ANewConnectionCarriesTheUnsavedBeforeItsOpeningIsAnswered) {
-  SeatCore core = opened();
-  for (const std::uint8_t value : {1, 2, 3}) add(core, 7, value, 1s);
+  SeatCore core = open_core();
+  for (const std::uint8_t value : {1, 2, 3}) add_reading(core, 7, value, 1s);
   written(core, 0s);
   core.on_receipt(1);
   core.on_connected();
@@ -76,11 +76,11 @@ TEST(SeatCore, ANewConnectionCarriesTheUnsavedBeforeItsOpeningIsAnswered) {
 }
 
 TEST(SeatCore, StaleReadingsLeaveTheirProgressAndOnlyThoseNeverSentLoseTheirPlaces) {
-  SeatCore core = opened();
-  for (const std::uint8_t value : {1, 2}) add(core, 7, value, 1s);
+  SeatCore core = open_core();
+  for (const std::uint8_t value : {1, 2}) add_reading(core, 7, value, 1s);
   written(core, 0s);
-  for (const std::uint8_t value : {3, 4, 5}) add(core, 7, value, 1s);
-  add(core, 7, 6, 3s);
+  for (const std::uint8_t value : {3, 4, 5}) add_reading(core, 7, value, 1s);
+  add_reading(core, 7, 6, 3s);
   core.on_connected();
   EXPECT_EQ(written(core, 2s), AllSeen{});
   core.on_opened(1);
@@ -91,9 +91,9 @@ TEST(SeatCore, StaleReadingsLeaveTheirProgressAndOnlyThoseNeverSentLoseTheirPlac
 }
 
 TEST(SeatCore, ALongOutageLeavesOnePromiseForEachPort) {
-  SeatCore core = opened(1000);
+  SeatCore core = open_core(1000);
   for (std::uint8_t value = 1; value < 200; ++value) {
-    add(core, value % 2, value, value * 1s);
+    add_reading(core, value % 2, value, value * 1s);
     core.drop_stale(value * 1s);
     ASSERT_FALSE(core.is_full());
   }
@@ -101,10 +101,10 @@ TEST(SeatCore, ALongOutageLeavesOnePromiseForEachPort) {
 }
 
 TEST(SeatCore, AfterAChangeTheUnsavedGoToTheNewPortsInNewPlaces) {
-  SeatCore core = opened();
-  add(core, 7, 1);
-  add(core, 9, 2);
-  add(core, 8, 3);
+  SeatCore core = open_core();
+  add_reading(core, 7, 1);
+  add_reading(core, 9, 2);
+  add_reading(core, 8, 3);
   written(core, 0s);
   core.on_opened(1);
   core.move_to({{7, 17}, {8, 18}}, {40});
@@ -115,7 +115,7 @@ TEST(SeatCore, AfterAChangeTheUnsavedGoToTheNewPortsInNewPlaces) {
 }
 
 TEST(SeatCore, CommandsAreReadInOrderAndABrokenFrameLeavesNone) {
-  SeatCore core = opened();
+  SeatCore core = open_core();
   protocol::CommandsWriter writer;
   writer.add(0, Tag{1ms}, Bytes{1});
   writer.add(0, Tag{2ms}, Bytes{2, 2});
@@ -135,7 +135,7 @@ TEST(SeatCore, CommandsAreReadInOrderAndABrokenFrameLeavesNone) {
 TEST(SeatCore, NoReadingIsSavedTwiceOrOutOfOrderAndEachThatIsNotSavedIsCounted) {
   for (unsigned seed = 0; seed < 300; ++seed) {
     std::mt19937 random{seed};
-    SeatCore core = opened();
+    SeatCore core = open_core();
     AllSeen on_the_way;
     AllSeen saved;
     const auto deliver = [&](const Seen& item) {
@@ -144,7 +144,7 @@ TEST(SeatCore, NoReadingIsSavedTwiceOrOutOfOrderAndEachThatIsNotSavedIsCounted) 
     std::uint8_t added = 0;
     for (Duration now{}; added < 200; now += 1ms) {
       const unsigned event = random() % 16;
-      if (event < 6) add(core, random() % 2, ++added, now + (random() % 30) * 1ms);
+      if (event < 6) add_reading(core, random() % 2, ++added, now + (random() % 30) * 1ms);
       if (event == 6) core.on_connected();
       if (event == 7) core.on_opened(saved.size());
       if (event == 8) core.drop_stale(now);
