@@ -5,7 +5,7 @@
 namespace tw {
 
 /// A program's recurring step, run on the thread of its clients. What it publishes and reads then passes
-/// between no threads, so one thread can host two hundred vehicles.
+/// between no threads, so one thread can host a hundred vehicles or more.
 class ClientTask {
  public:
   /// With hundreds of tasks on a thread, a step spends most of its time waiting for memory. So before a step,

@@ -19,7 +19,7 @@ class Squad {
   // Otherwise the nodes' threads on this host would take its processor, even while others are idle.
   Squad() { std::ignore = thread_.make_realtime(); }
 
-  [[nodiscard]] bool is_full() const { return members_.size() == 200; }
+  [[nodiscard]] bool is_full() const { return members_.size() == 100; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
     const std::scoped_lock adding(billing_, driving_);

@@ -58,8 +58,6 @@ class Call {
   [[nodiscard]] virtual Duration silence() const = 0;
   /// The same, but acknowledgements count too. Those come from a node that is paused or busy.
   [[nodiscard]] virtual Duration dead_air() const = 0;
-  /// Of a line: the steady time since which the node has acknowledged nothing that it was sent, or `forever`.
-  [[nodiscard]] virtual Duration unanswered_since() const { return forever; }
   /// Whether the node's host has answered at all.
   [[nodiscard]] virtual bool reached() const = 0;
 };

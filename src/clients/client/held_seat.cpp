@@ -22,9 +22,6 @@ constexpr Duration between_reviews = 250ms;
 constexpr Duration between_reports = 220ms;
 /// A vehicle stands until its zone has it in its picture, and that is no fault for so long.
 constexpr Duration time_to_get_under_way = 1s;
-/// Behind a line that has been silent for longer, readings would come too late to be of use. They wait in the
-/// core instead, where the stale ones are dropped.
-constexpr Duration longest_silence = 200ms;
 constexpr std::size_t most_unread_bytes = std::size_t{4} << 20U;
 
 std::exception_ptr error_of(const std::string& cause) { return std::make_exception_ptr(ClientError(cause)); }
@@ -35,6 +32,7 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string 
     : thread_(hub->thread()),
       common_(common),
       core_(common.options.window_bytes),
+      on_arrival_(common.options.on_arrival),
       tally_(common.options.schedule),
       origin_(hub->topology().origin),
       hub_(std::move(hub)),
@@ -183,10 +181,10 @@ const Received* HeldSeat::next_command() {
 }
 
 void HeldSeat::remind_soon() {
-  if (!common_.options.on_arrival) return;
+  if (!on_arrival_) return;
   boost::asio::post(thread_.io, [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired()) return;
-    if (!reminder_) reminder_.emplace(thread_.io, common_.options.on_arrival);
+    if (!reminder_) reminder_.emplace(thread_.io, on_arrival_);
     reminder_->set(until_reminder);
   });
 }
@@ -243,7 +241,6 @@ bool HeldSeat::fetch_for_arrival(unsigned depth) const {
   if (depth == 0) return fetch_ahead(depth);
   const std::scoped_lock lock(mutex_);
   core_.fetch_for_commands();
-  prefetch(&common_.options.on_arrival);
   return false;
 }
 
@@ -288,7 +285,6 @@ void HeldSeat::subscribe() {
 void HeldSeat::send_readings() {
   if (call_ == nullptr || failure_ || is_closing_) return;
   const Duration now = steady_time();
-  if (now - longest_silence > call_->unanswered_since()) return;
   if (now >= report_at_) report(now);
   // The node asks for readings that are overdue.
   for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
@@ -306,7 +302,7 @@ void HeldSeat::on_tick(ByteView frame) {
   if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true)) call_->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();
-  if (has_commands && common_.options.on_arrival) common_.options.on_arrival();
+  if (has_commands && on_arrival_) on_arrival_();
 }
 
 void HeldSeat::on_reply(const protocol::Reply& reply) {
@@ -392,6 +388,8 @@ void HeldSeat::tell_clock() {
 /// Only the vehicle knows when its commands arrive.
 void HeldSeat::report(Duration now) {
   report_at_ = now + between_reports;
+  // In a dead spot they would pile up on the line.
+  if (call_->silence() > between_reviews) return;
   const Time time = hub_->clock().now();
   protocol::TellCommands told{tally_.take(time)};
   told.since_last.is_stopped =

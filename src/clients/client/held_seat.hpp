@@ -125,6 +125,7 @@ class HeldSeat {
   Tag first_tag_;
   SeatCore core_;
   Received command_;
+  const std::function<void()> on_arrival_;
   CommandTally tally_;
   Duration report_at_ = forever;
   std::shared_ptr<SharedReleases> releases_;

@@ -12,6 +12,7 @@
 
 #include "base/random.hpp"
 #include "client/alarm.hpp"
+#include "client/delay_line.hpp"
 #include "client/fetch_ahead.hpp"
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
@@ -92,7 +93,7 @@ class IoThread {
   std::atomic<std::uint64_t> datagrams = 0;
   os::GovernedPriority priority;
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
-  std::mt19937_64 random{random_number()};  // For jitter.
+  DelayLine::Air air{std::mt19937_64{random_number()}};
 
  private:
   IoThread();

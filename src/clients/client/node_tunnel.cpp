@@ -12,7 +12,6 @@ using net::Route;
 constexpr int client_buffer_bytes = 2 << 20;
 /// More than the socket holds.
 constexpr int most_reads = 4096;
-constexpr std::size_t usual_tick_bytes = 768;
 constexpr Duration between_reopenings = 20ms;
 
 /// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
@@ -83,9 +82,6 @@ class NodeTunnel::TunnelledCall final : public Call {
     return paused_ ? Duration{} : steady_now() - std::max(state_->heard_at, tunnel_->progress_at_);
   }
   [[nodiscard]] Duration dead_air() const override { return std::min(silence(), tunnel_->dead_air()); }
-  [[nodiscard]] Duration unanswered_since() const override {
-    return state_->line ? state_->line->unanswered_since() : forever;
-  }
   [[nodiscard]] bool reached() const override {
     return tunnel_->connection_ && tunnel_->connection_->reached();
   }
@@ -101,8 +97,8 @@ class NodeTunnel::TunnelledCall final : public Call {
 NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio)
     : thread_(thread),
       radio_(radio),
-      leaving_(radio_, thread.random),
-      arriving_(radio_, thread.random),
+      leaving_(radio_, thread.air),
+      arriving_(radio_, thread.air),
       topology_(topology),
       address_(std::move(address)),
       longest_silence_(jittered(silence_of_busy_node)) {}
@@ -322,9 +318,8 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
   const bool receives = arriving_.due() <= now || (has_datagrams() && !arriving_.delays());
   const bool writes = ticks_at_ <= now;
   if (depth == 1) {
-    leaving_.fetch_ahead(leaving_.due() <= now ? usual_tick_bytes : 0, writes ? usual_tick_bytes : 0);
-    arriving_.fetch_ahead(arriving_.due() <= now ? usual_tick_bytes : 0,
-                          has_datagrams() ? usual_tick_bytes / 4 : 0);
+    leaving_.fetch_if_due(now);
+    arriving_.fetch_if_due(now);
     if (!receives && !writes) return false;
     prefetch_between(&heard_at_, reinterpret_cast<const char*>(&tunnel_) + net::Tunnel::tick_bytes);
     return true;
@@ -337,7 +332,6 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
       prefetch_all(call.get());
       has_more = receives;
     } else if (call->line && call->handlers.fetch_ahead) {
-      if (depth == 3) call->line->fetch_ahead();
       has_more |= call->handlers.fetch_ahead(depth - 3);
     }
   }

@@ -16,8 +16,8 @@ class RawRoamer::Journey {
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
       : client_(std::move(client)),
-        common_{std::move(options), std::move(commands)},
-        obey_(std::move(obey)) {}
+        obey_(std::move(obey)),
+        common_{std::move(options), std::move(commands)} {}
 
   ~Journey() {
     closing_.request_stop();
@@ -106,14 +106,16 @@ class RawRoamer::Journey {
 
   [[nodiscard]] bool fetch_ahead(unsigned depth) const {
     if (depth == 0) {
-      prefetch_all(this);
+      client::prefetch_between(&home, &closing_);
+      prefetch(&common_.options.on_command);
+      prefetch(&common_.dropped);
+      client::prefetch_between(&watchdog_, &search_ + 1);
       return true;
     }
     if (stays_.empty()) return false;
     if (depth == 1) {
       prefetch<3>(&stays_.front());
       prefetch<3>(&stays_.back());
-      prefetch(promised_.data());
       return true;
     }
     bool has_more = false;
@@ -232,7 +234,7 @@ class RawRoamer::Journey {
     if (!stay.seat) return;
     // An earlier program left this seat behind, and so may have left others.
     if (stay.seat->since() < started_) search_.ask_once();
-    stay.seat->begin(promised_);
+    stay.seat->begin({promised_.data(), promised_.size()});
   }
 
   void fetch_for_command(const Watch& watch, unsigned depth) const {
@@ -317,21 +319,24 @@ class RawRoamer::Journey {
     }
   }
 
+  // What each tick needs comes first.
+  int gathering_ = 0;      // Calls of `together` that are under way.
+  Sign why_ = Sign::left;  // As of the last `stay_in`.
   Client client_;
-  client::SeatsInCommon common_;
-  std::vector<Tag> promised_;  // By port. A new seat need not wait for the next reading to hear it.
+  /// By port. A new seat need not wait for the next reading to hear it.
+  boost::container::small_vector<Tag, 4> promised_;
   std::function<void(std::span<const ByteView>)> obey_;
-  std::stop_source closing_;
-  std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
+  std::array<Watch, most_pools> watches_;
+  // The rest.
+  std::stop_source closing_;
+  client::SeatsInCommon common_;
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
   detail::Lookout watchdog_{schedules_for(common_.options.schedule),
                             [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
   std::list<Stay> stays_;
-  Sign why_ = Sign::left;  // As of the last `stay_in`.
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};
-  int gathering_ = 0;  // Calls of `together` that are under way.
 };
 
 RawRoamer::RawRoamer(Client client, RoamerOptions options, Schema command, Facts facts,

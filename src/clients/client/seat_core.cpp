@@ -82,13 +82,15 @@ void SeatCore::give_up() {
 }
 
 bool SeatCore::write(Bytes& out, Time tenure, Duration now) {
-  if (!was_opened_) return false;
+  if (!was_opened_ || now - longest_wait_for_receipt > oldest_sent_at_) return false;
   if (is_open_) drop_stale(now);
   if (!has_unsent() || now >= first_stale_at_) return false;
   protocol::ReadingsWriter frame{out, sent_ + 1, tenure};
   for (const std::size_t from = sent_bytes_;
        sent_bytes_ < items_.size() && sent_bytes_ - from < frame_target_bytes; ++sent_) {
-    const Item item = item_at(sent_bytes_);
+    Item item = item_at(sent_bytes_);
+    item.sent_at = now;
+    std::memcpy(items_.begin() + sent_bytes_, &item, sizeof item);
     protocol::ItemView view{.federate = item.federate, .sign = item.sign};
     if (!item.sign) view.progress = item.progress;
     if (item.has_payload) {
@@ -99,6 +101,7 @@ bool SeatCore::write(Bytes& out, Time tenure, Duration now) {
     sent_bytes_ += item.bytes();
   }
   if (sent_bytes_ == items_.size()) first_stale_at_ = forever;
+  oldest_sent_at_ = std::min(oldest_sent_at_, now);
   ever_sent_ = std::max(ever_sent_, sent_);
   return true;
 }
@@ -110,12 +113,14 @@ void SeatCore::on_receipt(std::uint64_t saved) {
   items_.pop_front(bytes);
   sent_bytes_ -= std::min(sent_bytes_, bytes);
   sent_ = std::max(sent_, saved_);
+  oldest_sent_at_ = sent_bytes_ == 0 ? forever : item_at(0).sent_at;
 }
 
 void SeatCore::on_connected() {
   is_open_ = false;
   sent_ = saved_;
   sent_bytes_ = 0;
+  oldest_sent_at_ = forever;
   for (std::size_t at = 0; at < items_.size(); at += item_at(at).bytes())
     first_stale_at_ = std::min(first_stale_at_, item_at(at).stale_at);
 }

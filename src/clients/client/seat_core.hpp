@@ -16,6 +16,10 @@ namespace tw::client {
 /// connection that delivers late does no harm, and a new one need not wait to hear what is saved.
 class SeatCore {
  public:
+  /// A shard that has confirmed nothing for this long is out of reach or behind, and would get to further
+  /// readings only when they are of no use. They wait here instead, where the stale ones are dropped.
+  static constexpr Duration longest_wait_for_receipt = std::chrono::milliseconds{200};
+
   explicit SeatCore(std::size_t window_bytes) : window_bytes_(window_bytes) {}
 
   [[nodiscard]] bool is_full() const { return items_.size() > window_bytes_; }
@@ -60,13 +64,14 @@ class SeatCore {
   [[nodiscard]] std::size_t unread_bytes() const { return commands_.size(); }
 
  private:
-  static constexpr std::size_t usual_readings_bytes = 768;
+  static constexpr std::size_t usual_readings_bytes = 512;
 
   /// Its payload follows it in `items_`.
   struct Item {
     Tag tag;
     Tag progress;
     Duration stale_at = forever;
+    Duration sent_at{};
     std::uint32_t federate = 0;
     std::uint32_t payload_bytes = 0;
     bool has_payload = false;
@@ -83,10 +88,11 @@ class SeatCore {
 
   net::FlatQueue<Bytes> items_;
   std::size_t window_bytes_;
-  std::uint64_t saved_ = 0;            // The first item has the next place.
-  std::uint64_t sent_ = 0;             // The last place that this connection has carried,
-  std::size_t sent_bytes_ = 0;         // and where in `items_` that ends.
-  std::uint64_t ever_sent_ = 0;        // By any connection.
+  std::uint64_t saved_ = 0;      // The first item has the next place.
+  std::uint64_t sent_ = 0;       // The last place that this connection has carried,
+  std::size_t sent_bytes_ = 0;   // and where in `items_` that ends.
+  std::uint64_t ever_sent_ = 0;  // By any connection.
+  Duration oldest_sent_at_ = forever;
   Duration first_stale_at_ = forever;  // Of those that this connection has yet to carry.
   std::uint64_t dropped_ = 0;
   bool was_opened_ = false;

@@ -62,6 +62,18 @@ TEST(SeatCore, AReadingGoesAtOnceAndIsKeptUntilItIsSaved) {
   EXPECT_TRUE(core.is_saved());
 }
 
+TEST(SeatCore, ReadingsAreHeldBackWhileAnEarlierOneHasLongHadNoReceipt) {
+  SeatCore core = open_core();
+  add_reading(core, 7, 1);
+  written(core, 0s);
+  add_reading(core, 7, 2);
+  EXPECT_EQ(written(core, SeatCore::longest_wait_for_receipt).size(), 1U);
+  add_reading(core, 7, 3);
+  EXPECT_EQ(written(core, SeatCore::longest_wait_for_receipt + 1ms), AllSeen{});
+  core.on_receipt(1);
+  EXPECT_EQ(written(core, SeatCore::longest_wait_for_receipt + 2ms), (AllSeen{{3, 7, 3, 4ms}}));
+}
+
 TEST(SeatCore, ANewConnectionCarriesTheUnsavedBeforeItsOpeningIsAnswered) {
   SeatCore core = open_core();
   for (const std::uint8_t value : {1, 2, 3}) add_reading(core, 7, value, 1s);
