@@ -118,7 +118,7 @@ void SeatCore::on_receipt(std::uint64_t saved) {
 
 void SeatCore::on_connected() {
   is_open_ = false;
-  sent_ = saved_;
+  sent_ = saved_before_ = saved_;
   sent_bytes_ = 0;
   oldest_sent_at_ = forever;
   for (std::size_t at = 0; at < items_.size(); at += item_at(at).bytes())
@@ -128,9 +128,10 @@ void SeatCore::on_connected() {
 void SeatCore::on_opened(std::uint64_t saved) {
   if (!std::exchange(was_opened_, true)) saved_ = sent_ = ever_sent_ = saved;
   if (saved > ever_sent_) throw ClientError("another publisher has taken over the seat's session");
-  if (saved < saved_)
+  // A receipt of this connection may have overtaken the answer.
+  if (saved < saved_before_)
     throw ClientError(
-        fmt::format("the shard had saved {} of the seat's messages and now has {}", saved_, saved));
+        fmt::format("the shard had saved {} of the seat's messages and now has {}", saved_before_, saved));
   on_receipt(saved);
   is_open_ = true;
 }

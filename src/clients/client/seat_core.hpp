@@ -88,10 +88,11 @@ class SeatCore {
 
   net::FlatQueue<Bytes> items_;
   std::size_t window_bytes_;
-  std::uint64_t saved_ = 0;      // The first item has the next place.
-  std::uint64_t sent_ = 0;       // The last place that this connection has carried,
-  std::size_t sent_bytes_ = 0;   // and where in `items_` that ends.
-  std::uint64_t ever_sent_ = 0;  // By any connection.
+  std::uint64_t saved_ = 0;         // The first item has the next place.
+  std::uint64_t sent_ = 0;          // The last place that this connection has carried,
+  std::size_t sent_bytes_ = 0;      // and where in `items_` that ends.
+  std::uint64_t saved_before_ = 0;  // This connection began.
+  std::uint64_t ever_sent_ = 0;     // By any connection.
   Duration oldest_sent_at_ = forever;
   Duration first_stale_at_ = forever;  // Of those that this connection has yet to carry.
   std::uint64_t dropped_ = 0;

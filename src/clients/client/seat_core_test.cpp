@@ -81,8 +81,10 @@ TEST(SeatCore, ANewConnectionCarriesTheUnsavedBeforeItsOpeningIsAnswered) {
   core.on_receipt(1);
   core.on_connected();
   EXPECT_EQ(written(core, 0s), (AllSeen{{2, 7, 2, 3ms}, {3, 7, 3, 4ms}}));
-  core.on_opened(2);
+  core.on_receipt(2);
+  core.on_opened(1);
   EXPECT_EQ(written(core, 0s), AllSeen{});
+  core.on_connected();
   EXPECT_THROW(core.on_opened(1), ClientError);
   EXPECT_THROW(core.on_opened(4), ClientError);
 }
