@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replication/backlog.hpp"
+#include "replication/boot_mark.hpp"
 #include "replication/consensus.hpp"
 #include "replication/messages.hpp"
 #include "replication/patience.hpp"
@@ -47,6 +48,14 @@ class Local {
   /// Its election timeout is the one in force, which `Patience` may have lengthened.
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
+  void set_crowded(bool crowded) { is_crowded_ = crowded; }
+  /// A dead process's last messages may yet come, and must not win it any forbearance.
+  void note_broken_connection() { broken_at_ = now(); }
+  /// How much longer than usual this copy bears a silence, since it is crowded. It then accuses nobody.
+  [[nodiscard]] Duration forbearance() const {
+    constexpr Duration span = std::chrono::milliseconds{400};
+    return is_crowded_ && now() - broken_at_ > span ? span : Duration{};
+  }
   [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] std::string name_of(CopyId copy) const { return settings_.name_of(copy); }
   /// Puts this copy's start number on the message, once it has joined.
@@ -134,10 +143,13 @@ class Local {
   void become_original();
   /// Sets the ballot's `doubted_from`, and ends its `is_torn`.
   void save_doubt(Index from);
+  Marker& marker() { return marker_; }
   /// From now on it is as if this process had only just started.
   void leave();
   /// From now on it goes by its own number in the roster.
-  void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
+  void join() { start_ = last_start(); }
+  /// A copy that was vouched for at its first start has claimed none, and goes by 1.
+  [[nodiscard]] StartNumber last_start() const { return std::max<StartNumber>(roster()[settings_.self], 1); }
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 
@@ -158,6 +170,7 @@ class Local {
 
   Settings settings_;
   storage::Log& log_;
+  Marker marker_{settings_.boot_mark, log_};
   Send send_;
   Peers peers_;
   Bytes head_;
@@ -176,6 +189,8 @@ class Local {
   Duration next_step_ = forever;
   std::array<Expected, max_copies> expected_;
   std::array<Duration, max_copies> heard_at_{};
+  bool is_crowded_ = false;
+  Duration broken_at_ = long_ago;
   Patience patience_{settings_.election_timeout};
 
   CatchUpAllowance allowance_;

@@ -254,6 +254,7 @@ Duration Worker::poll() {
   give_up_abandoned_filling();
   presence_.begin_turn();
   for (auto& [shard, replica] : replicas_) {
+    replica->set_crowded(is_crowded_);
     sleep = std::min(sleep, replica->poll(heard_));
     presence_.show_if_turn_is_long();
   }
@@ -299,6 +300,10 @@ protocol::ShardStatus Worker::status(ShardId shard, bool brief) const {
 void Worker::set_drained(bool drained) {
   takes_copies_ = !drained;
   for (auto& [shard, replica] : replicas_) replica->set_drained(drained);
+}
+
+void Worker::vouch(ShardId shard) {
+  if (const auto replica = replicas_.find(shard); replica != replicas_.end()) replica->second->vouch();
 }
 
 void Worker::retire() {
