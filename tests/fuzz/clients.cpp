@@ -5,8 +5,8 @@
 #include "base/error.hpp"
 #include "directory/directory.hpp"
 #include "fuzz/targets.hpp"
-#include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
+#include "protocol/seat_frames.hpp"
 #include "sim/cluster.hpp"
 
 namespace tw::fuzz {
@@ -50,17 +50,23 @@ class Tills : public sim::Cluster {
     start_all();
   }
 
-  void serve(const std::vector<Request>& requests) {
+  void serve(const std::vector<Bytes>& frames) {
     const ShardId shard = find("gate[0]").shard;
     while (!leader_of(shard) || now() < Time{}) run_for(10ms);
     const shard::ClientId client = connect(shard, *leader_of(shard), [](const auto& /*reply*/) {});
-    for (const Request& each : requests) {
-      request(client, each);
+    for (const Bytes& each : frames) {
+      send_frame(client, each);
       run_for(3ms);
     }
     run_for(30ms);
   }
 };
+
+std::vector<Bytes> frames_of(const std::vector<Request>& requests) {
+  std::vector<Bytes> frames;
+  std::ranges::transform(requests, std::back_inserter(frames), to_bytes<Request>);
+  return frames;
+}
 
 std::vector<Request> publishing(const Tills& cluster) {
   const std::uint32_t tagged = cluster.find("gate[0]").federate;
@@ -73,9 +79,9 @@ std::vector<Request> publishing(const Tills& cluster) {
 }
 
 /// An exception here would end a real worker, so it must not pass for a refusal.
-void serve_and_recover(const std::vector<Request>& requests) try {
+void serve_and_recover(const std::vector<Bytes>& frames) try {
   Tills cluster{1};
-  cluster.serve(requests);
+  cluster.serve(frames);
   // Whatever it let into its log, it must be able to recover from.
   cluster.kill(0);
   cluster.start(0);
@@ -89,7 +95,7 @@ void serve_and_recover(const std::vector<Request>& requests) try {
 void run_apart(const std::function<void(Tills&)>& before, const std::function<void(Tills&)>& after) {
   Tills cluster{3, "apart = true\n"};
   before(cluster);
-  cluster.serve(publishing(cluster));
+  cluster.serve(frames_of(publishing(cluster)));
   cluster.kill(0);
   cluster.start(0);
   cluster.run_for(1s);
@@ -99,10 +105,15 @@ void run_apart(const std::function<void(Tills&)>& before, const std::function<vo
 }  // namespace
 
 void serve_requests(ByteView input) {
-  std::vector<Request> requests;
-  for (const Bytes& frame : from_bytes<std::vector<Bytes>>(input))
-    requests.push_back(protocol::decode_request(frame));
-  serve_and_recover(requests);
+  const auto frames = from_bytes<std::vector<Bytes>>(input);
+  for (const Bytes& frame : frames) {
+    if (protocol::is_of_kind(frame, protocol::readings_kind)) {
+      protocol::Items::of_readings(frame);
+    } else {
+      protocol::decode_request(frame);
+    }
+  }
+  serve_and_recover(frames);
 }
 
 std::vector<Bytes> sample_requests() {
@@ -115,10 +126,16 @@ std::vector<Bytes> sample_requests() {
   std::vector<Bytes> samples;
   for (std::vector<Request> requests : others) {
     requests.insert(requests.end(), publish.begin(), publish.end());
-    std::vector<Bytes> frames;
-    std::ranges::transform(requests, std::back_inserter(frames), to_bytes<Request>);
-    samples.push_back(to_bytes(frames));
+    samples.push_back(to_bytes(frames_of(requests)));
   }
+  std::vector<Bytes> roaming =
+      frames_of({publish.front(), protocol::Subscribe{.channels = {0}, .packed = true},
+                 protocol::TellCommands{{.fresh = 20}}, protocol::GetStatus{}});
+  const Bytes charge = to_bytes(Charge{12});
+  protocol::ReadingsWriter readings{*roaming.emplace(roaming.end() - 1), 1, {}};
+  readings.add({Tills{1}.find("gate[0]").federate, charge, Tag{1ms, 2}, Tag{5ms}});
+  readings.add({.sign = Sign::parked});
+  samples.push_back(to_bytes(roaming));
   return samples;
 }
 
