@@ -59,6 +59,7 @@ class LeaderLink {
     bool pings = true;
     Tunnels* tunnels =
         nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
+    Carrier carrier = Carrier::courier;
     /// How long a call may go unanswered before another copy is called too. An owner of many links makes
     /// their answers late, and more calls would make them later.
     Duration between_calls{};
@@ -71,7 +72,7 @@ class LeaderLink {
     /// A new connection: nothing sent before will be answered.
     std::function<void(const protocol::ShardStatus&)> connected;
     std::function<void(protocol::Reply&)> reply;
-    /// If it is given, it gets the replies that hold Messages, undecoded.
+    /// If it is given, it gets the replies that hold Messages, and a seat's packed frames, undecoded.
     std::function<void(ByteView)> messages;
     std::function<void()> lost;
     /// Called now and then while no leader has been heard for some time.
@@ -80,6 +81,8 @@ class LeaderLink {
     std::function<void(const ClockSample&)> clock;
     /// While it says so the owner awaits nothing, so the leader's silence does not count and needs no ping.
     std::function<bool()> is_idle;
+    /// As fetch_ahead.hpp says, for what `messages` will use.
+    std::function<bool(unsigned depth)> fetch_ahead;
   };
 
   LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
@@ -96,6 +99,9 @@ class LeaderLink {
 
   /// Sends what has been added to the `outgoing` of the leader, which there must be.
   void flush();
+
+  /// Asks for the leader's clock now, which puts off the next ping. There must be a leader.
+  void ping() { ask(leader_.value()); }
 
   /// Hangs up, and looks for the leader again after `wait`.
   void reconnect(Duration wait);
@@ -134,6 +140,7 @@ class LeaderLink {
   [[nodiscard]] Instant clock_due() const;
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
   void await_silence(Instant now, Duration silence);
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const;
   void tick();
   void search_sparingly(bool guesses);
   void follow_nodes();

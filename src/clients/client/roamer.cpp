@@ -16,9 +16,8 @@ class RawRoamer::Journey {
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
       : client_(std::move(client)),
-        options_(std::move(options)),
-        commands_(std::move(commands)),
-        obey_(std::move(obey)) {}
+        obey_(std::move(obey)),
+        common_{std::move(options), std::move(commands)} {}
 
   ~Journey() {
     closing_.request_stop();
@@ -30,15 +29,15 @@ class RawRoamer::Journey {
 
   std::size_t add_port(client::TypedBank bank) {
     if (!stays_.empty()) throw ClientError("a roamer's ports must be named before it takes a seat");
-    ports_.push_back(std::move(bank));
+    common_.ports.push_back(std::move(bank));
     promised_.emplace_back();
-    return ports_.size() - 1;
+    return common_.ports.size() - 1;
   }
 
   void stay_in(std::span<const std::string> pools, Sign why) {
     if (why != Sign::left && why != Sign::parked)
       throw ClientError("a client signs off as parked, or as having left");
-    if (pools.size() > most_pools || ports_.empty())
+    if (pools.size() > most_pools || common_.ports.empty())
       throw ClientError(fmt::format("a roamer needs a port, and stays in {} pools at most", most_pools));
     why_ = why;
     if (pools.empty()) search_.ask_once();
@@ -63,35 +62,39 @@ class RawRoamer::Journey {
     return stay != stays_.end() && stay->counts();
   }
   [[nodiscard]] bool is_signed_off() const { return stays_.empty() && !search_.is_pending(); }
-  [[nodiscard]] std::uint64_t dropped() const {
-    std::uint64_t all = dropped_;
-    for (const Stay& stay : stays_) all += stay.dropped();
-    return all;
-  }
+  [[nodiscard]] std::uint64_t dropped() const { return common_.dropped; }
 
   void advance(std::size_t port, Tag next) {
     promised_.at(port) = next;
     for (Stay& stay : stays_) {
       if (stay.seat) attempt(stay, [&] { stay.seat->advance(port, next); });
     }
+    flush();
   }
 
   void send(std::size_t port, ByteView payload, Tag tag, Tag next) {
-    note_items(promised_);
     promised_.at(port) = next;
     for (Stay& stay : stays_) {
       bool is_taken = false;
-      if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_send(port, payload, tag, next); });
-      if (!is_taken && stay.counts()) ++dropped_;
+      if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_add(port, payload, tag, next); });
+      if (!is_taken && stay.counts()) ++common_.dropped;
     }
+    flush();
   }
 
-  void together(const std::function<void()>& sends) { hold_back(stays_.begin(), sends); }
+  void together(const std::function<void()>& sends) {
+    const auto let_go = [](Journey* self) {
+      --self->gathering_;
+      self->flush();
+    };
+    home.require("client");
+    ++gathering_;
+    const std::unique_ptr<Journey, decltype(let_go)> guard(this, let_go);
+    sends();
+  }
 
   void poll() {
-    note_use(this);
     for (Stay& stay : stays_) {
-      note_use(&stay);
       if (stay.errand.valid() && stay.errand.wait_for(Duration{}) == std::future_status::ready)
         attempt(stay, [&] { end_errand(stay); });
       if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
@@ -99,6 +102,31 @@ class RawRoamer::Journey {
     if (search_.is_pending()) [[unlikely]]
       give_up_forgotten_seats();
     stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
+  }
+
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const {
+    if (depth == 0) {
+      client::prefetch_between(&home, &closing_);
+      prefetch(&common_.options.on_command);
+      prefetch(&common_.dropped);
+      client::prefetch_between(&watchdog_, &search_ + 1);
+      return true;
+    }
+    if (stays_.empty()) return false;
+    if (depth == 1) {
+      prefetch<3>(&stays_.front());
+      prefetch<3>(&stays_.back());
+      return true;
+    }
+    bool has_more = false;
+    for (const Stay& stay : stays_) {
+      if (!stay.seat || stay.watch == nullptr) continue;
+      has_more |= stay.seat->fetch_ahead(depth - 2);
+      if (depth < 3 || !stay.seat->has_news()) continue;
+      has_more |= depth == 3;
+      fetch_for_command(*stay.watch, depth - 3);
+    }
+    return has_more;
   }
 
   bool stop(Duration patience) { return watchdog_.stop_all(patience); }
@@ -133,9 +161,6 @@ class RawRoamer::Journey {
     Duration try_at{};
 
     [[nodiscard]] bool counts() const { return watch != nullptr && watch->counts; }
-    [[nodiscard]] std::uint64_t dropped() const {
-      return (seat ? seat->dropped() : 0) + (failed ? failed->dropped() : 0);
-    }
   };
 
   static std::shared_ptr<client::DeviceStops> stops_for(const RoamerOptions& options) {
@@ -158,9 +183,9 @@ class RawRoamer::Journey {
 
   void give_up_forgotten_seats() {
     try {
-      for (const std::string& pool : search_.poll(ports_.front().name)) stay_at(pool).may_hold = true;
+      for (const std::string& pool : search_.poll(common_.ports.front().name)) stay_at(pool).may_hold = true;
     } catch (const ClientError& error) {
-      if (options_.on_trouble) options_.on_trouble(error.what());
+      if (common_.options.on_trouble) common_.options.on_trouble(error.what());
     }
     for (const Stay& stay : stays_) {
       if (stay.may_hold) search_.pass_over(stay.pool);
@@ -178,7 +203,8 @@ class RawRoamer::Journey {
       if (!is_full && !stay.may_hold) search_.ask();
       stay.failed = std::move(stay.seat);
       stay.try_at = boot_time() + between_tries;
-      if (options_.on_trouble) options_.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
+      if (common_.options.on_trouble)
+        common_.options.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
     }
   }
 
@@ -189,16 +215,14 @@ class RawRoamer::Journey {
     // The zone gets no more readings, and would time them out if the new thread were slow to start.
     if (leaves && stay.seat) attempt(stay, [&] { stay.seat->begin_sign_off(stay.why); });
     stay.may_hold = true;
-    dropped_ += stay.dropped();
     stay.errand = std::async(
         std::launch::async,
         [this, leaves, pool = stay.pool, why = stay.why](std::unique_ptr<HeldSeat> seat,
                                                          std::unique_ptr<HeldSeat> failed) {
           client::thread_gives_up = closing_.get_token();
           failed.reset();
-          if (!seat)
-            seat = std::make_unique<HeldSeat>(current_hub(client_.hub_), options_, pool, ports_, commands_);
-          if (leaves) std::exchange(seat, nullptr)->sign_off(why, options_.schedule.deadline);
+          if (!seat) seat = HeldSeat::take(current_hub(client_.hub_), common_, pool);
+          if (leaves) std::exchange(seat, nullptr)->sign_off(why);
           return seat;
         },
         std::move(stay.seat), std::move(stay.failed));
@@ -210,14 +234,27 @@ class RawRoamer::Journey {
     if (!stay.seat) return;
     // An earlier program left this seat behind, and so may have left others.
     if (stay.seat->since() < started_) search_.ask_once();
-    stay.seat->begin(promised_);
+    stay.seat->begin({promised_.data(), promised_.size()});
+  }
+
+  void fetch_for_command(const Watch& watch, unsigned depth) const {
+    if (depth > 0) {
+      return watchdog_.vigil_->show_memory(&watch - watches_.data(),
+                                           [](const auto*... parts) { (prefetch_all(parts), ...); });
+    }
+    prefetch<6>(watchdog_.vigil_.get());
+    prefetch(watch.latest.data());
+    client_.hub_->fetch_clock();
   }
 
   void read_commands(Stay& stay) {
-    while (stay.seat && stay.watch != nullptr) {
-      std::optional<Received> command;
+    while (stay.seat && stay.watch != nullptr && stay.seat->has_news()) {
+      const std::size_t device = stay.watch - watches_.data();
+      // Waiting here would hold up the other vehicles of this thread.
+      if (watchdog_.must_wait(device)) return stay.seat->remind_soon();
+      const Received* command = nullptr;
       attempt(stay, [&] { command = stay.seat->next_command(); });
-      if (!command) return;
+      if (command == nullptr) return;
       Watch& watch = *stay.watch;
       bool was_fresh = false;
       const auto act = [&](bool fresh) {
@@ -228,11 +265,11 @@ class RawRoamer::Journey {
         watch.counts = true;
         obey_all();
       };
-      const std::size_t device = &watch - watches_.data();
-      note_items(watch.latest);
-      watchdog_.vigil_->show_memory(device, [](const auto*... parts) { note_use(parts...); });
-      watchdog_.supervise(command->tag, client_.age(command->tag), act, device);
-      if (options_.on_command && stay.counts()) options_.on_command(stay.pool, *command, was_fresh);
+      const Age age = client_.age(command->tag);
+      watchdog_.supervise(command->tag, age, act, device);
+      if (stay.seat) stay.seat->count_command(age, was_fresh);
+      if (common_.options.on_command && stay.counts())
+        common_.options.on_command(stay.pool, *command, was_fresh);
     }
   }
 
@@ -250,6 +287,7 @@ class RawRoamer::Journey {
       if (stops_ != stops) watchdog->fire(whole_vehicle);
     };
     const std::unique_ptr<detail::Lookout, decltype(stop_again)> guard(&watchdog_, stop_again);
+    common_.is_stopped = false;
     obey_(std::span{latest}.first(seats));
   }
 
@@ -268,35 +306,37 @@ class RawRoamer::Journey {
       if (!watches_.at(device).counts) return;
     }
     ++stops_;
+    common_.is_stopped = true;
     vehicle_->stop(0, [this] {
-      if (options_.fail_safe) options_.fail_safe();
+      if (common_.options.fail_safe) common_.options.fail_safe();
     });
   }
 
-  void hold_back(std::list<Stay>::iterator stay, const std::function<void()>& sends) {
-    while (stay != stays_.end() && !stay->seat) ++stay;
-    if (stay == stays_.end()) return sends();
-    const auto rest = [&] { hold_back(std::next(stay), sends); };
-    stay->seat->together(std::ref(rest));
+  void flush() {
+    if (gathering_ > 0) return;
+    for (const Stay& stay : stays_) {
+      if (stay.seat) stay.seat->flush();
+    }
   }
 
-  Client client_;
-  const RoamerOptions options_;
-  const client::TypedBank commands_;
-  std::vector<client::TypedBank> ports_;
-  std::vector<Tag> promised_;  // By port. A new seat need not wait for the next reading to hear it.
-  std::function<void(std::span<const ByteView>)> obey_;
-  std::stop_source closing_;
-  std::array<Watch, most_pools> watches_;
-  std::atomic<std::uint64_t> stops_ = 0;
-  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(options_);
-  detail::Lookout watchdog_{schedules_for(options_.schedule), [this](std::size_t device) { lapse(device); },
-                            priority_for_watchdog()};
-  std::list<Stay> stays_;
+  // What each tick needs comes first.
+  int gathering_ = 0;      // Calls of `together` that are under way.
   Sign why_ = Sign::left;  // As of the last `stay_in`.
+  Client client_;
+  /// By port. A new seat need not wait for the next reading to hear it.
+  boost::container::small_vector<Tag, 4> promised_;
+  std::function<void(std::span<const ByteView>)> obey_;
+  std::atomic<std::uint64_t> stops_ = 0;
+  std::array<Watch, most_pools> watches_;
+  // The rest.
+  std::stop_source closing_;
+  client::SeatsInCommon common_;
+  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
+  detail::Lookout watchdog_{schedules_for(common_.options.schedule),
+                            [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
+  std::list<Stay> stays_;
   const Time started_ = client_.now();
-  client::SeatSearch search_{client_.hub_, options_.holder, closing_.get_token()};
-  std::uint64_t dropped_ = 0;
+  client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};
 };
 
 RawRoamer::RawRoamer(Client client, RoamerOptions options, Schema command, Facts facts,
@@ -319,12 +359,15 @@ void RawRoamer::stay_in(std::span<const std::string> pools, Sign why) { journey_
 bool RawRoamer::counts(std::string_view pool) const { return journey_->counts(pool); }
 bool RawRoamer::is_signed_off() const { return journey_->is_signed_off(); }
 void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
-  note_items(encoded_);
   journey_->send(port, payload, tag, next);
 }
 void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
+bool RawRoamer::fetch_ahead(unsigned depth) const {
+  if (depth == 0) prefetch(encoded_.data());
+  return journey_->fetch_ahead(depth);
+}
 bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }
 void RawRoamer::poll() { journey_->poll(); }
 

@@ -1,7 +1,5 @@
 #include "courier/lane.hpp"
 
-#include "base/working_set.hpp"
-
 namespace tw::net {
 namespace {
 
@@ -18,8 +16,6 @@ void OutboundLane::push(ByteView head, const SharedBytes& body) {
     end_ = place.end;
     bodies_.tail().push_back({place, heads_end_, std::move(bytes)});
   };
-  note_items(heads_.tail(), bodies_.tail());
-  note_use(acknowledged_.all().data());
   const bool is_long = head.size() > longest_kept_head;
   const std::size_t before = heads_.size();
   encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
@@ -58,8 +54,6 @@ void OutboundLane::append_to(Bytes& out, Range range) const {
 
 void OutboundLane::acknowledge(Range range) {
   acknowledged_.add(range);
-  note_use(acknowledged_.all().data());
-  note_items(bodies_.tail());
   const std::uint64_t first = acknowledged_.first_missing();
   for (; !bodies_.empty() && bodies_.front().place.end <= first; bodies_.pop_front())
     bodies_.front().bytes.reset();
@@ -67,7 +61,6 @@ void OutboundLane::acknowledge(Range range) {
   const Body& next = bodies_.empty() ? last : bodies_.front();
   const std::size_t kept =
       heads_end_ - next.heads_before + next.place.begin - std::min(first, next.place.begin);
-  if (kept > 0) note_items(heads_.tail());
   heads_.pop_front(heads_.size() - kept);
 }
 
@@ -78,10 +71,10 @@ std::optional<Range> OutboundLane::unsettled(Range range) const {
 
 std::optional<ByteView> InboundLane::next_in(Chunk& chunk) {
   if (chunk.offset > end_ || is_in_mid_frame() || !early_.empty()) return std::nullopt;
-  chunk.offset += take(chunk.bytes, std::min(chunk.bytes.size(), end_ - chunk.offset)).size();
+  chunk.offset += tw::take(chunk.bytes, std::min(chunk.bytes.size(), end_ - chunk.offset)).size();
   ByteView rest = chunk.bytes;
   if (rest.size() < framing::frame_prefix_bytes) return std::nullopt;
-  const auto size = from_bytes<std::uint32_t>(take(rest, framing::frame_prefix_bytes));
+  const auto size = from_bytes<std::uint32_t>(tw::take(rest, framing::frame_prefix_bytes));
   if (size > std::min(rest.size(), max_frame_bytes_)) return std::nullopt;
   chunk.offset = delivered_ = end_ += framing::frame_prefix_bytes + size;
   chunk.bytes = rest.subspan(size);
@@ -106,7 +99,7 @@ std::optional<ByteView> InboundLane::next() {
 void InboundLane::extend(std::uint64_t offset, ByteView bytes) {
   for (bytes = bytes.subspan(std::min(bytes.size(), end_ - offset)); !bytes.empty();) {
     const std::span<std::uint8_t> space = reader_.space();
-    const ByteView piece = take(bytes, std::min(space.size(), bytes.size()));
+    const ByteView piece = tw::take(bytes, std::min(space.size(), bytes.size()));
     std::memcpy(space.data(), piece.data(), piece.size());
     reader_.filled(piece.size());
     end_ += piece.size();
@@ -120,7 +113,7 @@ void InboundLane::keep(std::uint64_t offset, ByteView bytes) {
     const bool joins = before != early_.end() && before->first + before->second.size() >= offset;
     auto& [begin, run] = joins ? *before : *early_.try_emplace(after, offset);
     const ByteView piece =
-        take(bytes, after == early_.end() ? bytes.size() : std::min(bytes.size(), after->first - offset));
+        tw::take(bytes, after == early_.end() ? bytes.size() : std::min(bytes.size(), after->first - offset));
     append(run, piece.subspan(std::min(piece.size(), begin + run.size() - offset)));
     offset += piece.size();
   }

@@ -52,7 +52,6 @@ struct PacketHead {
   bool trial = false;  // It asks whether a datagram of its size gets through.
   std::optional<Acknowledgement> ack;
   std::optional<Echo> echo;
-  std::optional<std::uint8_t> ack_within_ms;  // If that is sooner than `urgency` says.
 };
 
 /// Some bytes of a lane.
@@ -71,6 +70,7 @@ void pack_chunk_head(Bytes& out, Lane lane, std::uint64_t offset, std::uint16_t 
 void pad(Bytes& out, std::size_t size);
 
 /// These take from the front of `packet`, and throw DecodeError.
+std::uint64_t take_at_most(ByteView& in, std::uint64_t most, const char* what);
 PacketHead unpack_head(ByteView& packet);
 std::optional<Chunk> unpack_chunk(ByteView& packet);
 

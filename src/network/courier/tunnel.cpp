@@ -10,19 +10,22 @@ constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord
 constexpr std::size_t tunnel_lanes = 8;
 /// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
 constexpr std::uint64_t bulk_bytes = small_packet_bytes * 3 / 2;
+/// Ticks count from here. No courier gets so far, so the two never share a key or a nonce.
+constexpr PacketNumber first_tick = PacketNumber{1} << 63U;
+/// A line that is unanswered for this long has the courier find out whether datagrams still get through.
+constexpr Duration stalled_after = std::chrono::milliseconds{250};
+/// More than a line's window. Past it the stream is stuck, and the line will repeat what is left out.
+constexpr std::uint64_t most_held_for_ticks = 256U << 10U;
 
 }  // namespace
 
 Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t max_body_bytes,
                std::size_t buffer_bytes)
     : id_(offer.id),
-      cipher_(offer.secret, side),
-      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {
-  // A vehicle meets a new path at each crossing, and the first loss would blind its whole zone.
-  courier_.expect_loss();
-  // A command needs more tries than that gives.
-  if (side == trust::Session::Side::caller) courier_.trust_dense_traffic();
-}
+      next_tick_(first_tick),
+      tick_cipher_(offer.secret, side),
+      cipher_(tick_cipher_),
+      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {}
 
 std::uint64_t Tunnel::id_in(ByteView datagram) {
   return datagram.size() < id_bytes ? 0 : from_bytes<std::uint64_t>(datagram.first(id_bytes));
@@ -34,7 +37,7 @@ void Tunnel::try_datagrams(std::size_t largest, Duration now) {
   courier_.set_datagram_limit(small_packet_bytes, now);
 }
 
-void Tunnel::send(CallHead head, ByteView body, Duration arrive_by) {
+void Tunnel::send(CallHead head, ByteView body) {
   boost::container::small_vector<std::uint8_t, 1024> frame(call_head_bytes);
   std::memcpy(frame.data(), &head.call, sizeof head.call);
   frame.back() = static_cast<std::uint8_t>(head.word);
@@ -44,7 +47,7 @@ void Tunnel::send(CallHead head, ByteView body, Duration arrive_by) {
   } else {
     shared = std::make_shared<const Bytes>(copy_of(body));
   }
-  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared, arrive_by);
+  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared);
 }
 
 /// A replayed datagram costs a look-up, and a forged one its decryption.
@@ -52,7 +55,7 @@ Tunnel::Arrival Tunnel::on_datagram(std::span<std::uint8_t> datagram, Duration n
   if (datagram.size() < id_bytes + sizeof(PacketNumber) || id_in(datagram) != id_) return Arrival::refused;
   datagram = datagram.subspan(id_bytes);
   const auto number = from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber)));
-  if (!courier_.is_fresh(number)) return Arrival::refused;
+  if (number >= first_tick || !courier_.is_fresh(number)) return Arrival::refused;
   const std::optional<ByteView> packet = cipher_.open(datagram);
   if (!packet) return Arrival::refused;
   receive(*packet, Route::datagram, now, deliver);
@@ -74,26 +77,19 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
       throw DecodeError("a frame is of no known kind");
     deliver({call, static_cast<CallWord>(word)}, frame);
   });
+  is_on_stream_ = courier_.route().route() == Route::stream;
 }
 
-/// A deadline leaves time for one repair and seldom for two, so the first goes twice. The last chance is
-/// taken three times.
+/// A deadline leaves time for one repair and seldom for two, so the first goes twice.
 void Tunnel::expire(Duration heard) {
-  const unsigned probes = courier_.probes();
+  const bool had_probed = courier_.probes() > 0;
   courier_.expire(heard);
-  if (courier_.probes() <= probes) return;
-  if (courier_.was_last_chance()) {
-    doubles_ =
-        tripling_.take(heard) || (courier_.was_answer_due() && tripling_after_loss_.take(heard)) ? 2 : 0;
-  } else if (probes == 0) {
-    doubles_ = 1;
-  }
+  if (!had_probed && courier_.probes() > 0) doubles_next_ = true;
 }
 
 std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (!double_.empty()) {
-    append(out, double_);
-    if (--doubles_ == 0) double_ = {};
+    append(out, std::exchange(double_, {}));
     return Route::datagram;
   }
   if (untried_limit_ > 0 && courier_.held() > bulk_bytes && left_to_double_ == 0)
@@ -101,21 +97,63 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   const std::size_t start = out.size();
   encode(out, id_);
   const std::optional<Route> route = courier_.write(out, now);
+  is_on_stream_ = courier_.route().route() == Route::stream;
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
-    if (left_to_double_ > 0) {
-      --left_to_double_;
-      doubles_ = std::max(doubles_, 1U);
-    }
-    if (courier_.take_urgency()) doubles_ = std::max(doubles_, 1U);
-    if (doubles_ > 0) double_ = copy_of(ByteView{out}.subspan(start));
+    if (courier_.take_urgency() || doubles_next_ || left_to_double_ > 0)
+      double_ = copy_of(ByteView{out}.subspan(start));
+    if (left_to_double_ > 0) --left_to_double_;
   } else {
-    doubles_ = 0;
     const auto id = out.begin() + static_cast<std::ptrdiff_t>(start);
     out.erase(id, id + id_bytes);
   }
+  doubles_next_ = false;
   return route;
+}
+
+bool Tunnel::is_tick(ByteView datagram) {
+  return datagram.size() >= id_bytes + sizeof(PacketNumber) &&
+         from_bytes<PacketNumber>(datagram.subspan(id_bytes, sizeof(PacketNumber))) >= first_tick;
+}
+
+std::optional<Tunnel::Tick> Tunnel::open_tick(std::span<std::uint8_t> datagram) {
+  if (!is_tick(datagram) || id_in(datagram) != id_) return std::nullopt;
+  datagram = datagram.subspan(id_bytes);
+  const auto number = from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber)));
+  if (!ticks_.is_fresh(number)) return std::nullopt;
+  const std::optional<ByteView> packet = tick_cipher_.open(datagram);
+  Tick tick;
+  if (!packet || packet->size() < sizeof number + sizeof tick.call) return std::nullopt;
+  tick.body = packet->subspan(sizeof number);
+  decode(tick.body, tick.call);
+  tick.is_newest = ticks_.add(number);
+  return tick;
+}
+
+bool Tunnel::write_tick(Bytes& out, std::uint32_t call, Line& line, Duration now) {
+  if (now < line.due()) return false;
+  struct Head {
+    std::uint64_t id;
+    PacketNumber number;
+    std::uint32_t call;
+  };
+  const std::size_t start = out.size();
+  encode(out, Head{id_, next_tick_, call});
+  const std::size_t body = out.size();
+  if (!line.write(out, now)) {
+    out.resize(start);
+    return false;
+  }
+  ++next_tick_;
+  if (is_on_stream_ ? courier_.held() < most_held_for_ticks
+                    : line.unanswered_since() < now - stalled_after && courier_.held() == 0) {
+    send({call, CallWord::tick}, ByteView{out}.subspan(body));
+    has_news_ = true;
+  }
+  grow(out, trust::PacketCipher::tag_bytes);
+  tick_cipher_.seal(std::span{out}.subspan(start + id_bytes));
+  return true;
 }
 
 }  // namespace tw::net

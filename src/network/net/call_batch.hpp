@@ -6,6 +6,7 @@
 
 #include "courier/tunnel.hpp"
 #include "protocol/permit.hpp"
+#include "protocol/seat_frames.hpp"
 #include "shard/worker/environment.hpp"
 
 namespace tw::net {
@@ -16,7 +17,8 @@ class CallBatch;
 class BatchTaker {
  public:
   virtual ~BatchTaker() = default;
-  virtual void take(CallBatch batch) = 0;
+  /// It leaves an empty one in its place, which may have memory to use again.
+  virtual void take(CallBatch& batch) = 0;
 };
 
 using SharedCount = std::shared_ptr<std::atomic<std::size_t>>;
@@ -65,19 +67,20 @@ class CallBatch {
            std::shared_ptr<SharedCall> opened = {}) {
     words_.push_back({call, word, body.size(), counted, std::move(opened)});
     append(bodies_, body);
+    is_awaited_ = is_awaited_ || word != CallWord::frame || !can_wait(body);
   }
 
+  /// Whether it has anything but readings, reports and pings, which can wait for the next cycle of a zone.
+  [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   [[nodiscard]] std::span<const Word> words() const { return words_; }
 
-  /// Returns all that it holds, and keeps its own memory unless that is much. One copy into memory of the
-  /// right size costs less than growing a batch in memory that another thread used last.
-  CallBatch take_all() {
+  /// It keeps its memory, unless that is much.
+  void clear() {
     constexpr std::size_t most_kept_bytes = std::size_t{256} << 10U;
-    if (bodies_.size() + words_.size() * sizeof(Word) > most_kept_bytes) return std::exchange(*this, {});
-    CallBatch all = *this;
+    if (bodies_.capacity() + words_.capacity() * sizeof(Word) > most_kept_bytes) *this = {};
     words_.clear();
     bodies_.clear();
-    return all;
+    is_awaited_ = false;
   }
 
   /// `visit` gets each word and its body, in order.
@@ -88,22 +91,43 @@ class CallBatch {
   }
 
  private:
+  static bool can_wait(ByteView frame) {
+    using boost::mp11::mp_find;
+    return protocol::is_of_kind(frame, protocol::readings_kind) ||
+           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::TellCommands>::value) ||
+           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::GetStatus>::value);
+  }
+
   std::vector<Word> words_;
   Bytes bodies_;
+  bool is_awaited_ = false;
 };
 
 /// The batches that one thread is gathering, by their takers.
 class OpenBatches {
  public:
-  CallBatch& to(BatchTaker* taker) { return batches_[taker]; }
-  void hand_over() {
-    for (auto& [taker, batch] : batches_) {
-      if (!batch.words().empty()) taker->take(batch.take_all());
+  CallBatch& to(BatchTaker* taker) { return batches_[taker].open; }
+  /// Returns whether there was anything.
+  bool hand_over() {
+    bool any = false;
+    for (auto& [taker, each] : batches_) {
+      if (each.open.words().empty()) continue;
+      // One copy costs less than growing a batch in memory that another thread used last.
+      each.leaving = each.open;
+      each.open.clear();
+      taker->take(each.leaving);
+      any = true;
     }
+    return any;
   }
 
  private:
-  boost::container::flat_map<BatchTaker*, CallBatch> batches_;
+  struct ForTaker {
+    CallBatch open;
+    CallBatch leaving;
+  };
+
+  boost::container::flat_map<BatchTaker*, ForTaker> batches_;
 };
 
 }  // namespace tw::net

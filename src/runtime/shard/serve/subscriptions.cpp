@@ -81,12 +81,15 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
             .place = place,
             .durable = durable,
             .name = request.durable,
+            .unsent = FeedWriter{request.packed},
             .later_starts = std::move(later_starts),
             .certificate = certificate};
   if (request.ticket) {
     if (until == Tag::never()) feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = request.ticket->since;
     feed.until = until;
+    feed.is_of_seat = true;
+    excerpts_.keep(feed.reading.channels());
   }
   const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
   const bool asks_its_place = durable != none && !request.cursor;
@@ -212,7 +215,7 @@ void Subscriptions::seek_earliest_lender(Feed& feed) const {
   feed.lenders.reset();
 }
 
-void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration now) {
+void Subscriptions::on_recalled(WorkerAddress from, const Recalled& answer, Duration now) {
   const Recall& question = answer.question;
   const auto found = feeds_.find(question.client);
   if (found == feeds_.end()) return;
@@ -221,16 +224,46 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
       feed.reading.channels() != question.channels)
     return;
   feed.lenders->on_answer(from, answer, now);
-  std::erase_if(answer.messages, [&](const protocol::Message& each) {
-    return !feed.covers(each.channel, each.tag, each.after.index);
-  });
+  for (const protocol::Message& each : answer.messages) {
+    if (feed.covers(each.channel, each.tag, each.after.index))
+      feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  }
   feed.place = answer.after;
   seek_earliest_lender(feed);
-  if (!answer.messages.empty())
-    reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
+  if (!feed.unsent.empty()) feed.unsent.send(parts_.network, feed.client, feed.place.cursor, std::nullopt);
+}
+
+bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  history::Cursor& cursor = feed.place.cursor;
+  const Index from = cursor.index;
+  std::uint64_t read = 0;
+  std::uint64_t walked = 0;
+  for (Index entries_read = 0; cursor.index < head_ && walked < scanned_bytes_per_poll;
+       cursor = {cursor.index + 1}) {
+    if (read >= (entries_read < least_entries ? shared_bytes_per_poll : scanned_bytes_per_poll)) break;
+    const std::uint64_t read_before = read;
+    const SeatExcerpts::Excerpt* excerpt = excerpts_.of(cursor.index, read);
+    if (excerpt == nullptr) break;
+    entries_read += read > read_before ? 1 : 0;
+    walked += cache_line_bytes + excerpt->messages.size();
+    feed.place.seeking = false;
+    std::uint32_t taken = 0;
+    for (const SeatExcerpts::Excerpt::Message& each : excerpt->messages) {
+      if (!feed.reading.wants(each.channel) || ++taken <= cursor.taken ||
+          !feed.covers(each.channel, each.tag, cursor.index))
+        continue;
+      feed.unsent.add(each.channel, each.tag, excerpt->payload_of(each), {cursor.index, taken});
+      feed.last_tag = each.tag.time;
+      walked += cache_line_bytes + each.size;
+    }
+  }
+  scanned += read + walked;
+  return cursor.index != from;
 }
 
 Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  if (feed.is_of_seat && feed.durable == none && read_excerpts(feed, least_entries, scanned))
+    return feed.place.cursor.index < head_ ? Reading::Progress::more : Reading::Progress::waiting;
   // After a failover all are behind at once, and each for itself would never overtake the log.
   const Index from = feed.place.cursor.index;
   std::size_t bytes = 0;
@@ -374,7 +407,7 @@ void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped
       stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
-  parts_.network.send(feed.client, feed.unsent.finish(resume_at(feed), at_stop));
+  feed.unsent.send(parts_.network, feed.client, resume_at(feed), at_stop);
   feed.speak_at = (now + heartbeat) / heartbeat_grid * heartbeat_grid;
 }
 
@@ -415,6 +448,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   }
   gathering_.clear();
   end_feeds_of_past_holders();
+  excerpts_.review(now);
   return std::min(wake, send_heartbeats(now));
 }
 

@@ -5,11 +5,12 @@
 #include <queue>
 #include <set>
 
-#include "protocol/client_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
 #include "shard/retain/trimmer.hpp"
 #include "shard/serve/durable_places.hpp"
+#include "shard/serve/feed_writer.hpp"
 #include "shard/serve/recall.hpp"
+#include "shard/serve/seat_excerpts.hpp"
 
 namespace tw::shard {
 
@@ -25,7 +26,7 @@ class Subscriptions {
   void acknowledge(ClientId client, history::Cursor cursor);
   void forget(ClientId client);
   [[nodiscard]] bool any() const { return !feeds_.empty(); }
-  void on_recalled(WorkerAddress from, Recalled answer, Duration now);
+  void on_recalled(WorkerAddress from, const Recalled& answer, Duration now);
 
   /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to
   /// call it again.
@@ -52,7 +53,8 @@ class Subscriptions {
     Duration speak_at = Duration::min();
     std::optional<Tag> told_of_stop;
     bool answered = true;  // It has been told where it starts.
-    protocol::MessagesWriter unsent;
+    FeedWriter unsent;
+    bool is_of_seat = false;
     bool in_step = false;
     bool awaits_heartbeat = false;  // It is in `heartbeats_`.
     std::uint64_t pass = 0;         // The last pass that it took part in,
@@ -120,6 +122,8 @@ class Subscriptions {
   void seek_earliest_lender(Feed& feed) const;
   /// Reads towards `head_`, taking along the feeds that it passes, and adds the bytes to `scanned`.
   Reading::Progress catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned);
+  /// The same for a seat's holder. Returns false if it got nowhere.
+  bool read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned);
   [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
   [[nodiscard]] bool is_congested(ClientId client) const;
 
@@ -130,6 +134,7 @@ class Subscriptions {
   const Trimmer& trimmer_;
   DurablePlaces durable_places_{parts_, tables_.subscribers};
   std::uint64_t renumberings_ = tables_.renumberings;
+  SeatExcerpts excerpts_{parts_.spec, parts_.log};
   std::map<ClientId, Feed> feeds_;
   std::map<ClientId, Feed*> out_of_step_;
   std::size_t channels_in_step_ = 0;

@@ -55,6 +55,8 @@ class Worker {
 
   /// Does a millisecond or so of work at most, and returns how long the thread may sleep.
   Duration poll();
+  /// Whether it leads shards with seats, and none of them begins a cycle much before that monotonic time.
+  [[nodiscard]] bool has_no_cycle_before(Duration time) const;
   /// See Consensus::set_crowded.
   void set_crowded(bool crowded) { is_crowded_ = crowded; }
 
