@@ -27,6 +27,7 @@ class LineEnds : public testing::Test {
     std::multimap<Duration, Bytes> arriving;
     Duration last_arrival{};
     bool is_paused = false;
+    int to_lose = 0;
     std::uint32_t sent = 0;
     std::uint32_t got = 0;
     std::uint32_t late = 0;
@@ -70,7 +71,7 @@ class LineEnds : public testing::Test {
       ASSERT_LE(tick.size(), max_tick_bytes);
       ++end.packets;
       end.bytes += tick.size();
-      if (to_lose_ > 0 && &end == loser_ ? to_lose_-- > 0 : happens(radio_.loss)) continue;
+      if (end.to_lose > 0 ? end.to_lose-- > 0 : happens(radio_.loss)) continue;
       do {
         const Duration at = now_ + radio_.delay + up_to(radio_.jitter);
         other.last_arrival = radio_.reorders ? at : std::max(at, other.last_arrival);
@@ -88,10 +89,7 @@ class LineEnds : public testing::Test {
     }
   }
 
-  void lose_next(End& sender, int packets) {
-    loser_ = &sender;
-    to_lose_ = packets;
-  }
+  static void lose_next(End& sender, int packets) { sender.to_lose = packets; }
 
   /// The field port's traffic. A command leaves from `earliest` to `latest` after its tag, and is due in 40
   /// ms. Returns the packets for each tick, both ways together.
@@ -131,10 +129,6 @@ class LineEnds : public testing::Test {
   Radio radio_;
   Duration now_ = 1s;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*): the same losses each time.
-
- private:
-  const End* loser_ = nullptr;
-  int to_lose_ = 0;
 };
 
 TEST_F(LineEnds, InCalmATickIsOnePacketEachWayAndThenItFallsSilent) {
@@ -171,6 +165,27 @@ TEST_F(LineEnds, AReadingThatIsLostTwiceIsStillInTime) {
     lose_next(vehicle_, 2);
   }
   EXPECT_EQ(node_.late, 0U);
+}
+
+TEST_F(LineEnds, AReadingIsInTimeThoughItAndTheNextAndTheQuestionAreLost) {
+  for (int trial = 0; trial < 20; ++trial) {
+    for (int tick = 0; tick < 200; ++tick) {
+      if (tick == 100) lose_next(vehicle_, 2);
+      send(vehicle_, 100, now_ + 16ms);
+      run_for(1ms);
+      send(node_, 44, forever);
+      run_for(1ms);
+      if (tick == 100) lose_next(node_, 1);
+      run_for(8ms);
+    }
+  }
+  EXPECT_EQ(node_.late, 0U);
+}
+
+TEST_F(LineEnds, AtFourPercentLossFewReadingsAreLate) {
+  radio_.loss = 0.04;
+  EXPECT_LE(drive(10'000), 2.2);
+  EXPECT_LE(node_.late, 5U);
 }
 
 TEST_F(LineEnds, CommandsThatLeaveLateDoNotUseUpTheRepairOfOneThatIsLost) {
