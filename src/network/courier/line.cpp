@@ -75,6 +75,7 @@ void Line::take_head(const TickHead& head, Duration now) {
 
 void Line::settle(const TickHead& head, Duration now) {
   if (pieces_.empty()) return;
+  if (head.received > outbound_.under_way().begin) answered_at_ = now;
   outbound_.acknowledge({0, head.received});
   const auto has_come = [&head](const Piece& piece) {
     return piece.bytes.end <= head.received || std::ranges::any_of(head.early, [&](const Range& range) {
@@ -82,13 +83,10 @@ void Line::settle(const TickHead& head, Duration now) {
            });
   };
   const auto end = std::remove_if(pieces_.begin(), pieces_.end(), has_come);
-  const bool any_has_come = end != pieces_.end();
+  if (end != pieces_.end()) probes_ = 0;
   pieces_.erase(end, pieces_.end());
   // A faulty end may acknowledge part of a piece, and those bytes are gone.
   if (!pieces_.empty()) pieces_.front().bytes.begin = std::max(pieces_.front().bytes.begin, head.received);
-  if (!any_has_come) return;
-  answered_at_ = now;
-  probes_ = 0;
 }
 
 /// The head tells what the other end had at a time of this end's own clock. So a tick that this end reads

@@ -55,7 +55,7 @@ class Line {
 
   /// Bytes that are not yet acknowledged.
   [[nodiscard]] std::size_t held() const { return outbound_.held(); }
-  /// Since when bytes have been on their way and none acknowledged, or `forever`.
+  /// Since when it has waited for the first of those to be acknowledged, or `forever`.
   [[nodiscard]] Duration unanswered_since() const { return pieces_.empty() ? forever : answered_at_; }
   /// Bytes that have come and cannot be delivered yet, at most.
   [[nodiscard]] std::size_t unread() const { return inbound_.unread(); }

@@ -41,6 +41,7 @@ class LineEnds : public testing::Test {
     double loss = 0;
     double doubling = 0;
     bool reorders = false;
+    std::size_t largest = max_tick_bytes;
   };
 
   Duration up_to(Duration most) { return Duration{random_() % (most.count() + 1)}; }
@@ -72,6 +73,7 @@ class LineEnds : public testing::Test {
       ++end.packets;
       end.bytes += tick.size();
       if (end.to_lose > 0 ? end.to_lose-- > 0 : happens(radio_.loss)) continue;
+      if (tick.size() > radio_.largest) continue;
       do {
         const Duration at = now_ + radio_.delay + up_to(radio_.jitter);
         other.last_arrival = radio_.reorders ? at : std::max(at, other.last_arrival);
@@ -273,6 +275,19 @@ TEST_F(LineEnds, InADeadSpotItProbesSeldomAndAfterwardsCatchesUpAtOnce) {
   run_for(220ms);
   EXPECT_EQ(node_.got, vehicle_.sent);
   EXPECT_EQ(vehicle_.got, node_.sent);
+}
+
+TEST_F(LineEnds, ItCountsAsUnansweredWhileOnlyLaterBytesGetThrough) {
+  radio_.largest = 1000;
+  const Duration sent_at = now_;
+  send(vehicle_, 1050, forever);
+  run_for(1ms);
+  for (int tick = 0; tick < 30; ++tick) {
+    send(vehicle_, 100, forever);
+    run_for(10ms);
+  }
+  EXPECT_GT(node_.line.unread(), 2000U);
+  EXPECT_EQ(vehicle_.line.unanswered_since(), sent_at);
 }
 
 TEST_F(LineEnds, AnEndThatClaimsWhatWasNeverSentOrSendsTooMuchBreaksTheProtocol) {
