@@ -4,22 +4,20 @@
 
 #include <algorithm>
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <system_error>
 #include <thread>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "tagwarden/client_age.hpp"
+#include "tagwarden/client_crew.hpp"
 #include "tagwarden/client_ending.hpp"
 #include "tagwarden/client_process.hpp"
-#include "tagwarden/client_timekeeper.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -84,21 +82,19 @@ class CommandTimer {
 
 namespace detail {
 
-/// A watchdog's state and threads. The process's timekeeper runs none of the user's code. A thread of the
-/// watchdog's own calls the fail-safes, and is given helpers if they fall behind. Nobody holds the lock
-/// during a call.
+/// A watchdog's state. The process's timekeeper watches it, and runs none of the user's code. A crew calls
+/// the fail-safes. Nobody holds the lock during a call.
 class Vigil {
  public:
   Vigil(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
-        std::function<void()> on_start)
-      : fail_safe_(std::move(fail_safe)), on_start_(std::move(on_start)) {
+        std::shared_ptr<Crew> crew)
+      : fail_safe_(std::move(fail_safe)), crew_(std::move(crew)) {
     const Duration start = boot_time();
     for (const CommandSchedule& schedule : devices) {
       devices_.emplace_back(CommandTimer{schedule, start});
       longest_stop_ = std::clamp(schedule.deadline / waits_in_a_deadline, longest_turn, longest_stop_);
     }
     const std::scoped_lock lock(mutex_);
-    callers_.emplace_back(&Vigil::call, this);
     wake_at(next_look());
   }
 
@@ -108,16 +104,11 @@ class Vigil {
   ~Vigil() {
     std::unique_lock lock(mutex_);
     if (ending_) owe_last_calls();  // The timekeeper may not have got to it.
-    // Calls that wait behind a blocked one still need the timekeeper.
-    for (; !queue_.empty(); lock.lock()) {
+    for (; devices_stopping_ > 0; lock.lock()) {
       lock.unlock();
       std::this_thread::sleep_for(between_looks);
     }
     closing_ = true;
-    wake_at(forever);
-    lock.unlock();
-    work_.notify_all();
-    for (std::thread& caller : callers_) caller.join();
   }
 
   /// Whether `begin_command` would now sleep.
@@ -144,8 +135,10 @@ class Vigil {
     }
     // A device whose fail-safe is stuck could not be stopped again.
     if (is_stopping(position) || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
-    // With many devices, it costs less to let the alarm ring for nothing.
-    wake_at(devices_.size() <= few_devices ? next_look() : std::min(alarm_.time(), device.timer.due()));
+    // Putting the alarm off means a look at each device. With many, it costs less to let it ring for nothing.
+    const bool puts_off =
+        devices_.size() <= few_devices && alarm_.time() - now < (device.timer.due() - now) / 2;
+    if (puts_off || device.timer.due() < alarm_.time()) wake_at(puts_off ? next_look() : device.timer.due());
     ++unsettled_;
     return device.stops;
   }
@@ -199,8 +192,7 @@ class Vigil {
   std::function<bool(std::size_t)> fails;
 
  private:
-  /// A call that has waited this long for its turn gets more threads.
-  static constexpr Duration longest_turn = std::chrono::milliseconds{5};
+  static constexpr Duration longest_turn = Crew::longest_turn;
   static constexpr int waits_in_a_deadline = 8;
   static constexpr std::size_t few_devices = 8;
   static constexpr Duration between_looks = std::chrono::microseconds{100};
@@ -240,7 +232,7 @@ class Vigil {
   }
 
   [[nodiscard]] Duration next_look() const {
-    Duration earliest = queue_.empty() ? forever : look_at_queue_at_;
+    Duration earliest = forever;
     if (ended_) return earliest;
     for (const Device& device : devices_) earliest = std::min(earliest, device.timer.due());
     return earliest;
@@ -248,7 +240,7 @@ class Vigil {
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
   template <class Test>
-  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& goes_on) const {
+  void await_stop(std::unique_lock<InheritingMutex>& lock, const Device& device, const Test& goes_on) const {
     const Duration give_up = device.stopping_since + longest_stop_;
     lock.unlock();
     while (goes_on() && boot_time() < give_up) nap(between_looks);
@@ -261,11 +253,8 @@ class Vigil {
     if (device.stopping.exchange(true)) return;
     ++unsettled_;
     device.stopping_since = boot_time();
-    queue_.push_back(position);
-    if (queue_.size() > 1) return;
-    work_.notify_one();
-    look_at_queue_at_ = device.stopping_since + longest_turn;
-    if (look_at_queue_at_ < alarm_.time()) wake_at(look_at_queue_at_);
+    ++devices_stopping_;
+    crew_->add([this, position] { call(position); });
   }
 
   void owe_last_calls() {
@@ -274,36 +263,16 @@ class Vigil {
     ended_ = true;
   }
 
-  void call() {
-    if (on_start_) on_start_();
-    alarm_.lend_priority();
+  void call(std::size_t position) {
     std::unique_lock lock(mutex_);
-    while (true) {
-      work_.wait(lock, [this] { return closing_ || !queue_.empty(); });
-      if (queue_.empty()) return;
-      const std::size_t position = queue_.front();
-      queue_.pop_front();
-      ++busy_callers_;
-      while (std::exchange(devices_[position].owed, false)) {
-        lock.unlock();
-        fail_safe_(position);
-        lock.lock();
-      }
-      --busy_callers_;
-      devices_[position].stopping = false;
-      --unsettled_;
+    while (std::exchange(devices_[position].owed, false)) {
+      lock.unlock();
+      fail_safe_(position);
+      lock.lock();
     }
-  }
-
-  /// Doubling them gets past any number of blocked devices in a few turns.
-  void add_callers() {
-    work_.notify_all();
-    if (busy_callers_ < callers_.size()) return;
-    try {
-      for (std::size_t more = std::min(busy_callers_, queue_.size()); more > 0; --more)
-        callers_.emplace_back(&Vigil::call, this);
-    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next turn tries again.
-    }
+    devices_[position].stopping = false;
+    --devices_stopping_;
+    --unsettled_;
   }
 
   /// Whoever has the lock may be starved, and the timekeeper has other watchdogs.
@@ -316,30 +285,22 @@ class Vigil {
     for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
       if (devices_[position].timer.expire(now)) owe(position);
     }
-    if (!queue_.empty() && now >= look_at_queue_at_) {
-      if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
-      look_at_queue_at_ = boot_time() + longest_turn;
-    }
     alarm_.set_again(next_look());
     if (ending_ && !ended_) alarm_.set_again(now);
   }
 
   std::function<void(std::size_t)> fail_safe_;
-  std::function<void()> on_start_;
+  std::shared_ptr<Crew> crew_;
   /// Commands wait for their device's fail-safe until it has been owed for this long. Those of other devices
   /// may stand behind them, and must still be on time.
   Duration longest_stop_ = std::chrono::seconds{1};
-  std::mutex mutex_;
-  std::condition_variable work_;
+  InheritingMutex mutex_;
   std::deque<Device> devices_;
-  std::deque<std::size_t> queue_;  // The devices that wait for a caller.
-  Duration look_at_queue_at_{};
+  std::size_t devices_stopping_ = 0;
   bool closing_ = false;
   std::atomic<bool> ending_ = false;
   std::atomic<bool> ended_ = false;         // Each device's last call has been asked for.
   std::atomic<std::size_t> unsettled_ = 0;  // Devices that are stopping, and commands that are being obeyed.
-  std::size_t busy_callers_ = 0;
-  std::vector<std::thread> callers_;
   Timekeeper::Alarm alarm_{[this] { ring(); }};  // Last, so that it is the first to go.
 };
 
@@ -353,7 +314,13 @@ class Lookout {
   /// highest.
   Lookout(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
           std::function<void()> on_start = nullptr)
-      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe), std::move(on_start))) {}
+      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe),
+                                       std::make_shared<Crew>(std::move(on_start)))) {}
+
+  /// Its calls take turns with those of the crew's other watchdogs.
+  Lookout(std::shared_ptr<Crew> crew, const std::vector<CommandSchedule>& devices,
+          std::function<void(std::size_t)> fail_safe)
+      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe), std::move(crew))) {}
 
   Lookout(CommandSchedule device, std::function<void()> fail_safe)
       : Lookout(std::vector{device}, [fire = std::move(fail_safe)](std::size_t) { fire(); }) {}

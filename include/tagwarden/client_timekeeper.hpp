@@ -26,6 +26,23 @@
 
 namespace tw::detail {
 
+/// Its holder runs at the priority of whoever waits, so a thread that is starved delays no fail-safe.
+class InheritingMutex {
+ public:
+  InheritingMutex() {
+    pthread_mutexattr_t settings;
+    ::pthread_mutexattr_init(&settings);
+    ::pthread_mutexattr_setprotocol(&settings, PTHREAD_PRIO_INHERIT);
+    ::pthread_mutex_init(&mutex_, &settings);
+  }
+  void lock() { ::pthread_mutex_lock(&mutex_); }
+  bool try_lock() { return ::pthread_mutex_trylock(&mutex_) == 0; }
+  void unlock() { ::pthread_mutex_unlock(&mutex_); }
+
+ private:
+  pthread_mutex_t mutex_ = PTHREAD_MUTEX_INITIALIZER;
+};
+
 /// It scans an array of times on CLOCK_BOOTTIME. So putting an alarm off is one store, and alarms that keep
 /// being put off wake it once between them.
 class Timekeeper {
@@ -81,6 +98,11 @@ class Timekeeper {
   Timekeeper& operator=(const Timekeeper&) = delete;
 
  private:
+  /// With more, it lets alarms gather after one has rung. So a fleet that is late wakes it no more often than
+  /// this.
+  static constexpr std::size_t few_alarms = 32;
+  static constexpr Duration gathering = std::chrono::microseconds{500};
+
   struct Descriptor {
     explicit Descriptor(int made) : number(made) {
       if (made < 0)
@@ -91,22 +113,6 @@ class Timekeeper {
     Descriptor& operator=(const Descriptor&) = delete;
 
     int number;
-  };
-
-  /// Its holder runs at the priority of whoever waits, so a thread that is starved delays no fail-safe.
-  class InheritingMutex {
-   public:
-    InheritingMutex() {
-      pthread_mutexattr_t settings;
-      ::pthread_mutexattr_init(&settings);
-      ::pthread_mutexattr_setprotocol(&settings, PTHREAD_PRIO_INHERIT);
-      ::pthread_mutex_init(&mutex_, &settings);
-    }
-    void lock() { ::pthread_mutex_lock(&mutex_); }
-    void unlock() { ::pthread_mutex_unlock(&mutex_); }
-
-   private:
-    pthread_mutex_t mutex_ = PTHREAD_MUTEX_INITIALIZER;
   };
 
   /// It ends with the last alarm, or it would keep alive a process whose other threads have ended.
@@ -152,8 +158,12 @@ class Timekeeper {
     const Duration now = boot_time();
     Duration earliest = forever;
     std::size_t place = 0;
+    gathers_ = false;
     for (const std::atomic<Duration>& time : times_) {
-      if (time.load() <= now) (*rings_[place])();
+      if (time.load() <= now) {
+        (*rings_[place])();
+        gathers_ = times_.size() > few_alarms;
+      }
       earliest = std::min(earliest, time.load());
       ++place;
     }
@@ -165,6 +175,10 @@ class Timekeeper {
     ::pthread_setname_np(::pthread_self(), "timekeeper");
     while (!closing_) {
       const Duration time = ring_those_due();
+      if (gathers_) {
+        std::this_thread::sleep_for(gathering);
+        continue;
+      }
       const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
       const itimerspec setting{.it_interval = {}, .it_value = {seconds.count(), (time - seconds).count()}};
       ::timerfd_settime(timer_.number, TFD_TIMER_ABSTIME, &setting, nullptr);
@@ -182,6 +196,7 @@ class Timekeeper {
   InheritingMutex mutex_;
   std::deque<std::atomic<Duration>> times_;
   std::vector<const std::function<void()>*> rings_;  // Null where no alarm is.
+  bool gathers_ = false;
   int priority_ = 0;
   cpu_set_t processors_{};
   std::thread thread_{&Timekeeper::run, this};

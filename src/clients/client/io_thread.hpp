@@ -20,6 +20,10 @@
 #include "os/governed_priority.hpp"
 #include "tagwarden/client_process.hpp"
 
+namespace tw::detail {
+class Crew;
+}
+
 namespace tw::client {
 
 class SharedReleases;
@@ -92,6 +96,7 @@ class IoThread {
   std::size_t clients = 0;
   std::atomic<std::uint64_t> datagrams = 0;
   os::GovernedPriority priority;
+  std::array<std::weak_ptr<detail::Crew>, 2> crews;  // For its roamers' fail-safes: ordinary, and real-time.
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
   DelayLine::Air air{std::mt19937_64{random_number()}};
 

@@ -292,10 +292,21 @@ class RawRoamer::Journey {
   }
 
   /// A fail-safe must not wait for a real-time thread of commands, which in turn waits for the fail-safe.
-  [[nodiscard]] std::function<void()> priority_for_watchdog() const {
+  [[nodiscard]] std::shared_ptr<detail::Crew> choose_crew() const {
     client::Hub& hub = *client_.hub_;
-    if (!hub.run([&] { return hub.thread().priority.was_granted(); })) return {};
-    return [] { os::set_priority(os::Priority::sync); };
+    return hub.run([&] {
+      const bool is_realtime = hub.thread().priority.was_granted();
+      // The vehicles of a thread lapse together. But a program takes long to run, and others would wait for
+      // it.
+      std::weak_ptr<detail::Crew> own;
+      auto& known = common_.options.command.empty() ? hub.thread().crews.at(is_realtime ? 1 : 0) : own;
+      std::shared_ptr<detail::Crew> crew = known.lock();
+      if (crew) return crew;
+      known = crew = std::make_shared<detail::Crew>([is_realtime] {
+        if (is_realtime) os::set_priority(os::Priority::sync);
+      });
+      return crew;
+    });
   }
 
   /// It runs on the watchdog's threads.
@@ -332,8 +343,8 @@ class RawRoamer::Journey {
   std::stop_source closing_;
   client::SeatsInCommon common_;
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
-  detail::Lookout watchdog_{schedules_for(common_.options.schedule),
-                            [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
+  detail::Lookout watchdog_{choose_crew(), schedules_for(common_.options.schedule),
+                            [this](std::size_t device) { lapse(device); }};
   std::list<Stay> stays_;
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};

@@ -257,6 +257,29 @@ TEST(Watchdog, ACommandCanBeKeptWhileTheFailSafeRunsAndIsThenJudgedAfresh) {
   EXPECT_TRUE(comes_true([&] { return watchdog.feed(Tag{++tag}, 0s); }));
 }
 
+TEST(Watchdog, ThoseThatShareACrewAreAllStoppedThoughSomeBlock) {
+  constexpr int blocked = 6;
+  constexpr int many = 100;
+  std::latch unblock{1};
+  std::atomic<int> fired = 0;
+  {
+    const auto crew = std::make_shared<detail::Crew>();
+    std::list<Lookout> watchdogs;
+    for (int number = 0; number < blocked + many; ++number) {
+      watchdogs.emplace_back(
+          crew, std::vector{CommandSchedule{.period = 1ms, .deadline = 1ms}},
+          [&, number](std::size_t /*device*/) { number < blocked ? unblock.wait() : void(++fired); });
+    }
+    EXPECT_TRUE(comes_true([&] { return fired == many; }));
+    // One that goes waits for its own calls, and for no others.
+    watchdogs.back().fire();
+    watchdogs.pop_back();
+    EXPECT_EQ(fired, many + 1);
+    unblock.count_down();
+  }
+  EXPECT_EQ(fired, many + 1);
+}
+
 int timekeepers() {
   int count = 0;
   for (const auto& thread : std::filesystem::directory_iterator{"/proc/self/task"}) {
