@@ -27,6 +27,7 @@ class LineEnds : public testing::Test {
     std::multimap<Duration, Bytes> arriving;
     Duration last_arrival{};
     bool is_paused = false;
+    int to_lose = 0;
     std::uint32_t sent = 0;
     std::uint32_t got = 0;
     std::uint32_t late = 0;
@@ -40,6 +41,7 @@ class LineEnds : public testing::Test {
     double loss = 0;
     double doubling = 0;
     bool reorders = false;
+    std::size_t largest = max_tick_bytes;
   };
 
   Duration up_to(Duration most) { return Duration{random_() % (most.count() + 1)}; }
@@ -70,7 +72,8 @@ class LineEnds : public testing::Test {
       ASSERT_LE(tick.size(), max_tick_bytes);
       ++end.packets;
       end.bytes += tick.size();
-      if (to_lose_ > 0 && &end == loser_ ? to_lose_-- > 0 : happens(radio_.loss)) continue;
+      if (end.to_lose > 0 ? end.to_lose-- > 0 : happens(radio_.loss)) continue;
+      if (tick.size() > radio_.largest) continue;
       do {
         const Duration at = now_ + radio_.delay + up_to(radio_.jitter);
         other.last_arrival = radio_.reorders ? at : std::max(at, other.last_arrival);
@@ -88,10 +91,7 @@ class LineEnds : public testing::Test {
     }
   }
 
-  void lose_next(End& sender, int packets) {
-    loser_ = &sender;
-    to_lose_ = packets;
-  }
+  static void lose_next(End& sender, int packets) { sender.to_lose = packets; }
 
   /// The field port's traffic. A command leaves from `earliest` to `latest` after its tag, and is due in 40
   /// ms. Returns the packets for each tick, both ways together.
@@ -131,10 +131,6 @@ class LineEnds : public testing::Test {
   Radio radio_;
   Duration now_ = 1s;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*): the same losses each time.
-
- private:
-  const End* loser_ = nullptr;
-  int to_lose_ = 0;
 };
 
 TEST_F(LineEnds, InCalmATickIsOnePacketEachWayAndThenItFallsSilent) {
@@ -171,6 +167,27 @@ TEST_F(LineEnds, AReadingThatIsLostTwiceIsStillInTime) {
     lose_next(vehicle_, 2);
   }
   EXPECT_EQ(node_.late, 0U);
+}
+
+TEST_F(LineEnds, AReadingIsInTimeThoughItAndTheNextAndTheQuestionAreLost) {
+  for (int trial = 0; trial < 20; ++trial) {
+    for (int tick = 0; tick < 200; ++tick) {
+      if (tick == 100) lose_next(vehicle_, 2);
+      send(vehicle_, 100, now_ + 16ms);
+      run_for(1ms);
+      send(node_, 44, forever);
+      run_for(1ms);
+      if (tick == 100) lose_next(node_, 1);
+      run_for(8ms);
+    }
+  }
+  EXPECT_EQ(node_.late, 0U);
+}
+
+TEST_F(LineEnds, AtFourPercentLossFewReadingsAreLate) {
+  radio_.loss = 0.04;
+  EXPECT_LE(drive(10'000), 2.2);
+  EXPECT_LE(node_.late, 5U);
 }
 
 TEST_F(LineEnds, CommandsThatLeaveLateDoNotUseUpTheRepairOfOneThatIsLost) {
@@ -258,6 +275,19 @@ TEST_F(LineEnds, InADeadSpotItProbesSeldomAndAfterwardsCatchesUpAtOnce) {
   run_for(220ms);
   EXPECT_EQ(node_.got, vehicle_.sent);
   EXPECT_EQ(vehicle_.got, node_.sent);
+}
+
+TEST_F(LineEnds, ItCountsAsUnansweredWhileOnlyLaterBytesGetThrough) {
+  radio_.largest = 1000;
+  const Duration sent_at = now_;
+  send(vehicle_, 1050, forever);
+  run_for(1ms);
+  for (int tick = 0; tick < 30; ++tick) {
+    send(vehicle_, 100, forever);
+    run_for(10ms);
+  }
+  EXPECT_GT(node_.line.unread(), 2000U);
+  EXPECT_EQ(vehicle_.line.unanswered_since(), sent_at);
 }
 
 TEST_F(LineEnds, AnEndThatClaimsWhatWasNeverSentOrSendsTooMuchBreaksTheProtocol) {
