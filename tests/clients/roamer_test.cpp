@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <future>
+
 #include "clients/seats_fixture.hpp"
 #include "os/priority.hpp"
 #include "tagwarden/client_roamer.hpp"
@@ -58,6 +60,19 @@ struct Wanderer {
   }
   [[nodiscard]] bool hears_more_from(const std::string& pool) {
     return drive_until([&, before = fresh[pool]] { return fresh[pool] > before + 5; });
+  }
+
+  /// Sends 1 again and again while `event` runs, and returns how many were not dropped.
+  std::int64_t count_through(const std::function<void()>& event) {
+    std::future<void> running = std::async(std::launch::async, event);
+    std::int64_t taken = 0;
+    for (; running.wait_for(5ms) != std::future_status::ready; roamer.poll()) {
+      const std::uint64_t before = roamer.dropped();
+      send(1);
+      taken += roamer.dropped() == before ? 1 : 0;
+    }
+    running.get();
+    return taken;
   }
 
   static constexpr std::int64_t stopped = -1;
@@ -151,6 +166,66 @@ TEST_F(Roaming, ItIsSignedOffOnlyOnceItsSeatIsGoneThoughItsLastReadingIsRefused)
   vehicle.roamer.poll();
   ASSERT_TRUE(vehicle.drive_until([&] { return vehicle.roamer.is_signed_off(); }));
   EXPECT_THAT(output_of({"fleet", "--json"}).at(0).dump(), HasSubstr(R"("state":"parked")"));
+}
+
+TEST_F(Roaming, ItKeepsItsSeatAndEachReadingThroughTheDeathOfEveryNodeInTurn) {
+  launch(3, terminal(R"(maxwait = "forever")"));
+  Wanderer vehicle{connect()};
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.enter("near[1]"));
+  std::int64_t total = 0;
+  for (NodeId node = 0; node < 3; ++node) {
+    total += vehicle.count_through([&] {
+      kill_node(node);
+      run_node(node);
+      await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
+    });
+    ASSERT_TRUE(vehicle.comes_to_obey(total));
+  }
+  EXPECT_EQ(vehicle.trouble, "");
+}
+
+TEST_F(Roaming, ItKeepsItsSeatAndEachReadingThroughAChangeThatRenumbersItsPorts) {
+  const std::string patient = R"(maxwait = "forever")";
+  launch(1, terminal(patient));
+  Wanderer vehicle{connect()};
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.enter("near[1]"));
+  write("books.toml", fmt::format("module = \"{}\"\n{}", module_, terminal(patient, R"(
+[ingress.door]
+[federate.account]
+type = "Ledger"
+[[connect]]
+from = "door"
+to = "account"
+[[together]]
+federates = ["account", "shift[C]"]
+)")));
+  const std::int64_t total = vehicle.count_through([&] {
+    Program& apply = command({"apply", "books.toml", "--stop", "--timeout=90s"});
+    EXPECT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
+  });
+  EXPECT_TRUE(vehicle.comes_to_obey(total) && vehicle.hears_more_from("near[1]"));
+  EXPECT_EQ(vehicle.obeyed, total);
+  EXPECT_EQ(vehicle.trouble, "");
+}
+
+TEST_F(Roaming, AVehicleWhoseRadioIsTooSlowMakesTheStatusUnhealthyAndIsNamed) {
+  launch(1, terminal());
+  await_health();
+  Wanderer vehicle{Client{addresses_, {.timeout = long_enough, .rehearse = {.delay = 53ms}}}, 40ms};
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  vehicle.count_through([&] {
+    await("late commands", [&] {
+      const json vehicles = output_of({"fleet", "--json"}).at(0).at("vehicles");
+      const json told = vehicles.empty() ? json{} : vehicles.at(0).at("commands");
+      return told.is_object() && told.at("starved") == true && told.at("worst_age_ns") >= 53'000'000 &&
+             told.at("fresh") == 0 && told.at("stopped") == true;
+    });
+    Program& status = command({"status"});
+    EXPECT_NE(status.exit_code(), 0);
+    EXPECT_THAT(status.out(), HasSubstr("AGV-1"));
+  });
 }
 
 TEST_F(Roaming, AfterARestartItGivesUpTheSeatsThatItNoLongerNames) {
