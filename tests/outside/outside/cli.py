@@ -21,6 +21,7 @@ from .nodes import Nodes, first_pin
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
 from .roam import RoamFaults, RoamRecorder, write_federation
+from .room_faults import RoomFaults
 from .runaway import record_runaway
 from .wiring import MS
 
@@ -56,7 +57,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
                                      FEDERATION.read_text()))
     nodes = Nodes(program, federation, work / "data", folder, count, copies)
     faults = dealer(nodes, load.seed, load.patience_s, more_faults, only)
-    if not only:
+    if not only and dealer is not RoomFaults:
         seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
         nodes.network_faults = network_faults(load.seed, count, max(load.seconds, seconds))
     note(folder, "network", faults=nodes.network_faults)
@@ -112,8 +113,8 @@ def local(options: argparse.Namespace) -> int:
     if options.runaway:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
-        dealer = (RoamFaults if options.roamers else LongFaults if options.long_faults
-                  else Edits if options.edits else Faults)
+        dealer = (RoomFaults if options.rooms else RoamFaults if options.roamers
+                  else LongFaults if options.long_faults else Edits if options.edits else Faults)
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
                            options.more_faults, dealer, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
@@ -165,6 +166,8 @@ def parser() -> argparse.ArgumentParser:
                       help="add settings, code and stopped changes by `apply`, with faults in their middle")
     step.add_argument("--long-faults", action="store_true",
                       help="add those edits, nodes that are lost until their copies move, and long calms")
+    step.add_argument("--rooms", action="store_true",
+                      help="deal only restarts, power cuts and lost disks beside a node that stays dead")
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
     step.add_argument("--period-ms", type=int, default=10, help="of their ticks; a deadline is four periods")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",

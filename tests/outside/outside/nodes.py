@@ -1,11 +1,13 @@
 """Node processes on this machine, and what an operator does with them (docs/running.md)."""
 
+import os
 import random
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -58,6 +60,7 @@ class Nodes:
         self.away_since: dict[str, int] = {}  # By node that was ended or paused.
         self.no_majority_since: int | None = None
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
+        self.memory = Path(tempfile.mkdtemp(prefix="outside-", dir="/dev/shm"))  # Each host's has a folder.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
         self.files = HostFiles(data.with_name("hosts"), federation, program.parent.parent / "lib")
@@ -82,6 +85,7 @@ class Nodes:
         home = self.record / name  # Sinks write here.
         home.mkdir(exist_ok=True)
         faults = [word for fault in (*self.network_faults, *own_faults) for word in ("--fault", fault)]
+        (self.memory / name).mkdir(exist_ok=True)
         self.starts += 1
         file = [str(self.files.federation)] if self.starts % 4 else []
         command = self.target.command("node", *file, f"--data={self.data}", "--name", name, "--no-realtime",
@@ -90,6 +94,7 @@ class Nodes:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
             self.running[name] = self.parent.submit(
                 subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
+                env=os.environ | {"RUNTIME_DIRECTORY": str(self.memory / name)},
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log).result()
         self.note_back([name])
 
@@ -128,6 +133,11 @@ class Nodes:
         for process in self.running.values():
             process.kill()
             process.wait()
+        shutil.rmtree(self.memory)
+
+    def reboot(self, name: str) -> None:
+        """Its node has ended."""
+        shutil.rmtree(self.memory / name)
 
     def copies_current(self) -> bool:
         """And none raises an alarm. Work may be overdue, since the clients are killed too."""

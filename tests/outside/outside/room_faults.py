@@ -1,0 +1,92 @@
+"""Restarts beside a dead node: those that need no operator, a power cut, and disks that only seem current."""
+
+import shutil
+import signal
+import time
+from typing import Callable
+
+from .faults import Faults
+from .record import note
+from .recorder import wait_for
+
+VACANT_AFTER_S = 3
+
+
+class RoomFaults(Faults):
+    def extra_faults(self) -> list[Callable[[str], None]]:
+        self.deck.clear()
+        return [self.kill_all_and_lose_one, self.restart_beside_a_dead_node, self.power_cut_and_recover,
+                self.old_disk_beside_a_dead_node, self.empty_disk_beside_a_dead_node]
+
+    def others(self, victim: str) -> list[str]:
+        return [name for name in self.nodes.names if name != victim]
+
+    def neighbours(self, victim: str) -> list[str]:
+        names = self.nodes.names
+        return self.dice.sample([names[(names.index(victim) + step) % len(names)] for step in (-1, 1)], 2)
+
+    def go_on_without(self, dead: str, help_out: Callable[[], object] = lambda: None) -> None:
+        def all_are_led() -> bool:
+            help_out()
+            shards = self.nodes.target.ask("status").get("shards", [])
+            return bool(shards) and all(shard["leader"] or shard["pinned"] for shard in shards)
+
+        try:
+            wait_for(f"every shard to go on without {dead}", self.patience_s, all_are_led)
+            self.linger()
+        finally:
+            self.nodes.start(dead)
+
+    def kill_all_and_lose_one(self, victim: str) -> None:
+        self.await_health()
+        self.nodes.end(self.nodes.names, signal.SIGKILL, self.patience_s)
+        self.bring_back(self.others(victim))
+        self.go_on_without(victim)
+
+    def restart_beside_a_dead_node(self, victim: str) -> None:
+        self.await_health()
+        self.nodes.end([victim], signal.SIGKILL, self.patience_s)
+        time.sleep(self.dice.uniform(0, VACANT_AFTER_S + 1))
+        self.bounce(self.neighbours(victim)[:1])
+        self.go_on_without(victim)
+
+    def power_cut_and_recover(self, victim: str) -> None:
+        self.await_health()
+        self.nodes.end(self.nodes.names, signal.SIGKILL, self.patience_s)
+        for name in self.nodes.names:
+            self.nodes.reboot(name)
+        self.bring_back(self.others(victim))
+        self.go_on_without(victim, lambda: note(
+            self.nodes.record, "recover", **self.nodes.target.ask("recover", "--without", victim, "--wait=2s")))
+
+    def lose_disk_beside_a_dead_node(self, victim: str, lose: Callable[[], None]) -> None:
+        """Only the dead node then has the last commits, so the other two must wait for it."""
+        behind, dead = self.neighbours(victim)
+        self.nodes.end([behind], signal.SIGKILL, self.patience_s)
+        time.sleep(self.dice.uniform(0.2, 1))
+        self.nodes.end([victim, dead], signal.SIGKILL, self.patience_s)
+        lose()
+        if self.dice.random() < 0.25:
+            self.nodes.reboot(victim)
+        self.bring_back([victim, behind])
+        time.sleep(self.dice.uniform(0, 2))
+        if self.dice.random() < 0.5:
+            self.bounce([victim])
+        time.sleep(2)
+        self.nodes.start(dead)
+
+    def old_disk_beside_a_dead_node(self, victim: str) -> None:
+        """The backup is of the same run, so that only the end of its log is old."""
+        self.await_health()
+        self.nodes.send([victim], signal.SIGSTOP)
+        try:
+            self.nodes.back_up(victim)
+        except shutil.Error:  # A file was deleted as the node came to rest.
+            self.nodes.back_up(victim)
+        self.nodes.send([victim], signal.SIGCONT)
+        self.await_health()
+        self.lose_disk_beside_a_dead_node(victim, lambda: self.nodes.restore(victim))
+
+    def empty_disk_beside_a_dead_node(self, victim: str) -> None:
+        self.await_health()
+        self.lose_disk_beside_a_dead_node(victim, lambda: self.nodes.replace(victim))
