@@ -8,10 +8,12 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <future>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <tagwarden/client_roamer.hpp>
+#include <tagwarden/client_task.hpp>
 #include <thread>
 
 #include "roaming.hpp"
@@ -51,10 +53,11 @@ bool input_has_ended() {
 
 class Vehicle {
  public:
-  Vehicle(const tw::Client& client, Setting setting)
+  Vehicle(const tw::Client& client, const tw::ClientThread& thread, Setting setting)
       : setting_(std::move(setting)),
         origin_(client.origin()),
-        roamer_(client, options(), [this](std::span<const tw::ByteView> latest) { obey(latest); }) {}
+        roamer_(client, options(), [this](std::span<const tw::ByteView> latest) { obey(latest); }),
+        task_(thread, [this] { return step(); }) {}
 
   void roam() {
     while (!input_has_ended()) {
@@ -163,12 +166,30 @@ class Vehicle {
     }
   }
 
+  void work() {
+    if (senses_) sense();
+    polled_ = now();
+    roamer_.poll();
+  }
+
+  tw::Duration step() {
+    if (is_asked_.exchange(false)) {
+      work();
+      std::exchange(done_, {}).set_value();
+    }
+    return tw::forever;
+  }
+
+  /// Every other run works on its client's thread, as a fleet's driver does.
   void lap(bool senses = true) {
     std::this_thread::sleep_for(1ms);
     ++laps_;
-    if (senses) sense();
-    polled_ = now();
-    roamer_.poll();
+    senses_ = senses;
+    if (setting_.seed % 2 == 0) return work();
+    const std::future<void> done = done_.get_future();
+    is_asked_ = true;
+    task_.wake();
+    done.wait();
   }
 
   void drive_for(tw::Duration time, bool senses = true) {
@@ -215,6 +236,10 @@ class Vehicle {
   OpenRoamer roamer_;
   const std::array<tw::RoamingPort<Sample>, 2> ports_{roamer_.port<Sample>("pose"),
                                                       roamer_.port<Sample>("scan")};
+  bool senses_ = true;
+  std::atomic<bool> is_asked_ = false;
+  std::promise<void> done_;
+  tw::ClientTask task_;
 };
 
 }  // namespace
@@ -225,10 +250,11 @@ int main(int count, char** arguments) try {
     return static_cast<std::uint32_t>(std::stoul(words.at(place)));
   };
   const Setting setting{words.at(0), number(1), number(2), number(3), {number(4) * 1ms, number(5) * 1ms}};
-  const tw::ClientOptions options{.identity = words.at(6)};
+  const tw::ClientThread thread;
+  const tw::ClientOptions options{.identity = words.at(6), .thread = thread};
   const tw::Client client({words.begin() + 7, words.end()}, options);
   fcntl(STDOUT_FILENO, F_SETFL, O_APPEND | O_NONBLOCK);  // As the `write` of a fail-safe must be.
-  Vehicle{client, setting}.roam();
+  Vehicle{client, thread, setting}.roam();
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

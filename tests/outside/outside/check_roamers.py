@@ -174,20 +174,21 @@ def check_fail_safe(run: Run, truth: Truth, verdict: Verdict) -> None:
         verdict.fail("fail-safe", f"{run} ended, and its stop was not written")
 
 
-def find_missing(run: Run, truth: Truth, verdict: Verdict) -> list[Json]:
-    """A reading for a seat that counts is owed once a later one has arrived, or the sign-off is saved."""
+def find_missing(run: Run, truth: Truth, verdict: Verdict) -> tuple[list[Json], list[Json]]:
+    """Readings for a seat that counts which never arrived, though a later one did or the sign-off was saved.
+    The second list has those that went with a seat that was lost."""
     counted: dict[int, Tenure | None] = {}  # By zone, that of its last command.
     silent_until: dict[tuple[int, int], int] = {}  # By zone and port. A seat is taken with such a promise.
     unconfirmed: dict[tuple[int, int], list[tuple[Tenure, Json]]] = defaultdict(list)
     missing: list[Json] = []
+    with_seat: list[Json] = []
     for line in run.lines:
         if line["is"] == "stay":
             counted = {zone: tenure for zone, tenure in counted.items() if zone in line["zones"]}
         elif line["is"] == "trouble":
             counted = {zone: tenure for zone, tenure in counted.items() if not is_lost(zone, line)}
-            for zone, port in unconfirmed:
-                if is_lost(zone, line):
-                    unconfirmed[zone, port].clear()
+            with_seat += [sent for key in [*unconfirmed] if is_lost(key[0], line)
+                          for _, sent in unconfirmed.pop(key)]
         elif line["is"] == "command":
             zone, tenure = line["order"]["zone"], truth.tenure_of(line["order"])
             if counted.get(zone) is not tenure:
@@ -208,24 +209,26 @@ def find_missing(run: Run, truth: Truth, verdict: Verdict) -> list[Json]:
                 if (owed_to := counted.get(zone)) and line["time_ns"] > silent_until[zone, port]:
                     unconfirmed[zone, port].append((owed_to, line))
         elif line["is"] == "off":
-            missing += [sent for each in unconfirmed.values() for its, sent in each if its.ended != "forced"]
+            missing += [sent for each in unconfirmed.values() for _, sent in each]
             unconfirmed.clear()
-    return missing
+    return missing, with_seat
 
 
 def check_readings(run: Run, truth: Truth, verdict: Verdict) -> None:
-    """A pose is dropped at once or never. A scan may go stale later, which a killed run may not have said."""
-    missing = Counter((sent["port"], sent["n"]) for sent in find_missing(run, truth, verdict))
+    """A pose is dropped at once, or with its seat. A run that was killed may not have told of later drops."""
+    missing, with_seat = (Counter((sent["port"], sent["n"]) for sent in each)
+                          for each in find_missing(run, truth, verdict))
     so_far = 0
     for line, after in pairwise(line for line in run.lines if "dropped" in line):
-        lost = missing[line["port"], line["n"]] if line["is"] == "sent" else 0
-        so_far += lost
+        reading = line.get("port"), line.get("n")
+        lost = missing[reading]
+        so_far += lost + with_seat[reading]
         if lost and line["port"] == POSE and after["dropped"] < line["dropped"] + lost:
             verdict.fail("saved is kept", f"{run} has {line}, which was taken and never arrived")
         elif after["is"] == "off" and after["dropped"] < so_far:
             verdict.fail("dropped", f"{run} has {after}, but {so_far} readings never arrived")
             so_far = after["dropped"]
-    verdict.checked["readings that were dropped, and counted"] += missing.total()
+    verdict.checked["readings that were dropped, and counted"] += missing.total() + with_seat.total()
 
 
 def check_sign_offs(run: Run, truth: Truth, verdict: Verdict) -> None:

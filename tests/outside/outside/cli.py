@@ -169,7 +169,8 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--rooms", action="store_true",
                       help="deal only restarts, power cuts and lost disks beside a node that stays dead")
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
-    step.add_argument("--period-ms", type=int, default=10, help="of their ticks; a deadline is four periods")
+    step.add_argument("--period-ms", type=int, default=10, choices=(10, 20, 40),
+                      help="of their ticks; a deadline is four periods")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")

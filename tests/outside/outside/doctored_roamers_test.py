@@ -18,7 +18,7 @@ class DoctoredRoamers(Doctoring):
     @classmethod
     def setUpClass(cls) -> None:
         super().setUpClass()
-        load = Load(8, 0, seed=1, client_life_s=10**6, patience_s=120, roamers=3, period_ms=50)
+        load = Load(8, 0, seed=1, client_life_s=10**6, patience_s=120, roamers=3, period_ms=40)
         run_local(PROGRAM, cls.work, 3, 3, 1, False, RoamFaults, ["calm"], load)
 
     def doctor_runs(self, kind: str, lie: Callable[[Json], object]) -> None:
