@@ -14,11 +14,13 @@ from itertools import pairwise
 from .check_fleet import SIGN_ON_AHEAD
 from .check_tenures import POSE, SCAN, Tenure, Tenures, check_tenures
 from .record import Json, Record, whole_lines
-from .roam import PERIODS_IN_A_DEADLINE
+from .roam import PERIODS_IN_A_DEADLINE, ZONES
 from .verdict import Verdict
-from .wiring import MS
+from .wiring import MS, SECOND
 
 LAPS_TO_STOP = 500  # Each sleeps for a millisecond, so the watchdog's threads have had their turn.
+CLIENT_TIMEOUT = 29 * SECOND  # A little under the default.
+CAUSES = ["forced off", "is full", "tenure is over", "just changed", "older than the replay window"]
 Reading = tuple[str, int, int, int]  # Its vehicle, run, port and number.
 
 
@@ -231,6 +233,22 @@ def check_readings(run: Run, truth: Truth, verdict: Verdict) -> None:
     verdict.checked["readings that were dropped, and counted"] += missing.total() + with_seat.total()
 
 
+def check_troubles(run: Run, _: Truth, verdict: Verdict) -> None:
+    """No fault of a node or a radio costs a seat, unless it lasts until a call gives up."""
+    heard: dict[int, int] = {}  # By zone, the time of its last command, or else of the first request.
+    for line in run.lines:
+        if line["is"] == "stay":
+            heard = dict.fromkeys(range(ZONES), line["at_ns"]) | heard
+        elif line["is"] == "command":
+            heard[line["order"]["zone"]] = line["at_ns"]
+        elif line["is"] == "trouble":
+            cause = next((cause for cause in CAUSES if cause in line["text"]), "timeout")
+            verdict.checked[f"seats refused or lost: {cause}"] += 1
+            zones = [zone for zone in heard if is_lost(zone, line)] or heard
+            if cause == "timeout" and all(line["at_ns"] < heard[zone] + CLIENT_TIMEOUT for zone in zones):
+                verdict.fail("clients go on", f"{run} has {line}")
+
+
 def check_sign_offs(run: Run, truth: Truth, verdict: Verdict) -> None:
     own = [tenure for tenure in truth.tenures.values() if tenure.holder == run.vehicle]
     for line in run.of("off"):
@@ -248,7 +266,7 @@ def check_roamers(record: Record, skew: int, verdict: Verdict) -> None:
     for path in record.runs("*", "roamed"):
         vehicle, number, _ = path.name.split(".")
         run = Run(vehicle, int(number), [*map(json.loads, whole_lines(path))])
-        for check in (check_commands, check_obedience, check_fail_safe):
+        for check in (check_commands, check_obedience, check_fail_safe, check_troubles):
             check(run, truth, verdict)
         if truth.is_whole:
             check_readings(run, truth, verdict)

@@ -158,7 +158,7 @@ def parser() -> argparse.ArgumentParser:
     steps = top.add_subparsers(required=True)
     step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 25), metavar="3..24")
-    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
+    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3, 5), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code on the hosts, a sender that stays away, a killed stop and decay")

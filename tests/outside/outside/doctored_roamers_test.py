@@ -128,6 +128,10 @@ class DoctoredRoamers(Doctoring):
         self.doctor_runs("obey", lambda line: line.update(counting=[0, 1, 2]))
         self.assert_caught("strictest", "had heard")
 
+    def test_a_seat_that_was_lost_for_no_reason(self) -> None:
+        self.doctor_runs("command", lambda line: [line, {**line, "is": "trouble", "text": line["pool"]}])
+        self.assert_caught("clients go on", "trouble")
+
     def test_no_fail_safe(self) -> None:
         self.doctor_runs("stop", lambda line: [
             {**line, "is": "trouble", "text": "", "lap": line["lap"] + laps}

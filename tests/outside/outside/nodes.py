@@ -60,7 +60,6 @@ class Nodes:
         self.away_since: dict[str, int] = {}  # By node that was ended or paused.
         self.no_majority_since: int | None = None
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
-        self.memory = Path(tempfile.mkdtemp(prefix="outside-", dir="/dev/shm"))  # Each host's has a folder.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
         self.files = HostFiles(data.with_name("hosts"), federation, program.parent.parent / "lib")
@@ -73,6 +72,7 @@ class Nodes:
         origin_ns = int.from_bytes(bytes.fromhex(self.ticket)[ORIGIN_IN_TICKET], "little")
         self.target = Target(program, self.target.cluster, origin_ns + MOST_SKEW)
         self.has_changed = False
+        self.memory = Path(tempfile.mkdtemp(prefix="outside-", dir="/dev/shm"))  # Each host's has a folder.
 
     def init(self, file: Path, *words: str) -> str:
         return subprocess.check_output(self.target.command("init", str(file), f"--data={self.data}", *words),
