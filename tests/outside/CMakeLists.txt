@@ -17,7 +17,16 @@ add_test(NAME outside.endless_microsteps COMMAND python3 -B run local --program 
 add_test(NAME outside.a_fleet_is_billed_exactly_under_faults
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --fleet
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set(tests outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
+add_test(NAME outside.restarts_beside_a_dead_node
+         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --rooms --fleet
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set(isolated ${PROJECT_SOURCE_DIR}/tools/isolated)
+add_test(NAME outside.roamers_on_bad_radios
+         COMMAND ${isolated} python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --roamers 4
+                 --period-ms 40 --only kill --only stutter --only kill_all --only apply_with_a_stop
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set(tests outside.restarts_beside_a_dead_node outside.roamers_on_bad_radios
+          outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
           outside.endless_microsteps outside.a_fleet_is_billed_exactly_under_faults)
 # A trial rightly fails on nodes that are too slow for their deadlines, as sanitized ones are.
 if(NOT TAGWARDEN_SANITIZE)
@@ -31,6 +40,9 @@ endif()
 if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME outside.doctored_records_fail COMMAND python3 -B -m unittest outside.doctored_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  list(APPEND tests outside.doctored_records_fail)
+  add_test(NAME outside.doctored_records_of_roamers_fail
+           COMMAND ${isolated} python3 -B -m unittest outside.doctored_roamers_test
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  list(APPEND tests outside.doctored_records_fail outside.doctored_records_of_roamers_fail)
 endif()
 set_tests_properties(${tests} PROPERTIES ENVIRONMENT TAGWARDEN_PROGRAM=$<TARGET_FILE:tagwarden> TIMEOUT 600)
