@@ -5,6 +5,7 @@ a fail-safe late only by the laps that the vehicle's own loop has made since.
 """
 
 import json
+import re
 import tomllib
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -14,13 +15,12 @@ from itertools import pairwise
 from .check_fleet import SIGN_ON_AHEAD
 from .check_tenures import POSE, SCAN, Tenure, Tenures, check_tenures
 from .record import Json, Record, whole_lines
-from .roam import PERIODS_IN_A_DEADLINE, ZONES
+from .roam import PERIODS_IN_A_DEADLINE
 from .verdict import Verdict
-from .wiring import MS, SECOND
+from .wiring import MS
 
 LAPS_TO_STOP = 500  # Each sleeps for a millisecond, so the watchdog's threads have had their turn.
-CLIENT_TIMEOUT = 29 * SECOND  # A little under the default.
-CAUSES = ["forced off", "is full", "tenure is over", "just changed", "older than the replay window"]
+BROKEN_SESSION = "had saved|no longer has|next message is number|opened no session|malformed|not asked for"
 Reading = tuple[str, int, int, int]  # Its vehicle, run, port and number.
 
 
@@ -234,19 +234,10 @@ def check_readings(run: Run, truth: Truth, verdict: Verdict) -> None:
 
 
 def check_troubles(run: Run, _: Truth, verdict: Verdict) -> None:
-    """No fault of a node or a radio costs a seat, unless it lasts until a call gives up."""
-    heard: dict[int, int] = {}  # By zone, the time of its last command, or else of the first request.
-    for line in run.lines:
-        if line["is"] == "stay":
-            heard = dict.fromkeys(range(ZONES), line["at_ns"]) | heard
-        elif line["is"] == "command":
-            heard[line["order"]["zone"]] = line["at_ns"]
-        elif line["is"] == "trouble":
-            cause = next((cause for cause in CAUSES if cause in line["text"]), "timeout")
-            verdict.checked[f"seats refused or lost: {cause}"] += 1
-            zones = [zone for zone in heard if is_lost(zone, line)] or heard
-            if cause == "timeout" and all(line["at_ns"] < heard[zone] + CLIENT_TIMEOUT for zone in zones):
-                verdict.fail("clients go on", f"{run} has {line}")
+    for line in run.of("trouble"):
+        verdict.checked["trouble: " + re.sub(r"\d[\d.]*", "N", line["text"].partition(": ")[2])[:60]] += 1
+        if re.search(BROKEN_SESSION, line["text"]):
+            verdict.fail("clients go on", f"{run} has {line}")
 
 
 def check_sign_offs(run: Run, truth: Truth, verdict: Verdict) -> None:

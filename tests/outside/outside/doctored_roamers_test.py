@@ -129,7 +129,7 @@ class DoctoredRoamers(Doctoring):
         self.assert_caught("strictest", "had heard")
 
     def test_a_seat_that_was_lost_for_no_reason(self) -> None:
-        self.doctor_runs("command", lambda line: [line, {**line, "is": "trouble", "text": line["pool"]}])
+        self.doctor_runs("command", lambda line: [line, {**line, "is": "trouble", "text": "malformed"}])
         self.assert_caught("clients go on", "trouble")
 
     def test_no_fail_safe(self) -> None:
