@@ -1,0 +1,67 @@
+# The outside check of ticks
+
+**The problem.** The whole path of a vehicle's readings and commands was replaced at once: the seat's core, the line, the edge and the timekeeper. Sealing, restarts and allowances changed beside it. The [outside check](outside-check.md) had no `Roamer`, and the port's own report compares totals, so nothing held single readings, commands and stops to the manual.
+This check was written by someone who wrote none of that code, before it existed, and was first run on 88084b96. [Its README](../tests/outside/README.md#roamers) lists the promises.
+
+## Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| The radio | `BadRadio` is the product's own code, and neither doubles nor changes address. This kernel has no netem. A forwarder on another port is passed by, since a client prefers the address in the directory. | Each vehicle has a network namespace, in which a forwarder listens on the nodes' own ports. |
+| What was saved | A roamer has no receipts. | A `complete` ledger reads the poses beside the guard. A reading is owed once a later one has arrived, or the sign-off is saved. |
+| Staleness on a busy host | A bound on the clock would fail by chance. The load was 70 to 370 on 32 cores. | A command is stale only by the time at which its `poll` *began*. A stop is late only by laps of the vehicle's own loop. |
+| Which troubles fail | A list of the allowed ones caught a real bug, and then failed on a sound message. | A list of those that show a broken session. The rest are counted by their text. |
+
+## Can it fail?
+
+Eight faults were planted in the roamer itself, and each was caught in one run of 25 s.
+
+| Planted | Caught as |
+|---|---|
+| Commands seem 15 ms younger | `stale`, 893 times |
+| A lapsed seat is left out, or its old command is used | `strictest`, 81 times; `fail-safe`, 8 times |
+| One seat's lapse, or leaving the last seat, stops nothing | `fail-safe`, 13 times and once |
+| One reading, or one command, in 500 is lost | `saved is kept`, 17 times; `no gap`, 8 times |
+| The seats of the program before are forgotten | `sign-off`, once |
+
+No fault was planted in a node. Doctored records stand in for those, and run with the tests.
+
+The checker was itself wrong three times. It wanted a timeout at a tick that had been skipped. It owed readings to a seat that was taken again, and was still under its promise of silence. And it wanted a force-off's tag to follow the order, though the shard may be behind.
+It also missed one real bug, since it excused any trouble: after a takeover a receipt overtook the opening of the session, and the roamer took its seat afresh. The port's timings showed that first. The check now fails on that build.
+
+## What held
+
+FIGURES
+
+| Also tried | Result |
+|---|---|
+| Restarts beside a dead node (`--rooms`), five runs with 75 faults | Nothing was lost, and every shard went on that should. Two of the runs ended uninformed, under a load of 130. |
+| Readers with gaps, four runs of a minute. They were killed, paused and kept away, while nodes died, allowances were edited, a reader was added live, and `apply --stop` ran. | Each of about 39,000 missed messages lay in a gap that was told, with a count that was high enough. The reader with `"stop"` missed none. The script was not kept. |
+| A backup of 0.4.0 with a sink's backlog, and a pinned sink that missed both an `apply` and a start | Every bill was right. |
+
+## Finds
+
+| Find | Came | Now |
+|---|---|---|
+| An `apply --stop` alters two drivers, and one of them tags 8 s ahead. | The old ledger billed 218 of the other's new readings at 1 for 10. | [Refused](bug-change-before-common-tag.md) |
+| A pinned sink's node missed a start of 0.4.0 with newer code. | After the upgrade it billed 4 for 12, for good. | [Fixed](old-formats.md#which-module-a-sink-ran) |
+| A `change` straight from folders of 0.4.0, with a sink's backlog | 8 for 12 | Fixed |
+| Readings went stale after `stay_in` had given up their seat. | `dropped()` was 1 for 23. It showed in every long run of 88084b96. | Fixed |
+| A seat failed, as when its commands were older than the replay window. | 228 unsaved poses were thrown away, and not counted. | They are counted. They are still not sent. |
+| The [model of members](members-in-the-log.md) had old disks or empty ones, but never both. | With both, its rule lost a committed entry. | The rule asks for one more answer. |
+| Of seven more faults planted in that model, two survived. | No shape had both a change and two candidates. The other, a change that begins before the last one's final entry is committed, seems to be safe. | MODEL |
+
+The three wrong bills were each the narrower case of a fix that had landed minutes before. Each came twice in two runs, its control passed, and its script passed after the fix.
+
+## Tests that were replaced
+
+The ten tests of the courier's beat and last chances went with that mechanism. Those of lines are stricter on packets, with 2.1 to 2.3 for a tick against 2.3 to 3.5. They are looser on repair: a reading is late after 20 ms and not 15, random loss is 1% and not 2 or 4%, and a command bears two losses and not three.
+The tests that had used a kill for a power cut now delete the boot marks too, and are as strict. So is the one that counts entries under dense timeouts.
+
+## Not tried
+
+- More than nine vehicles, so nothing of overload, of a shared scan for hundreds of seats, or of many watchdogs on one timekeeper.
+- A vehicle with a wrong clock, `expire_after`, a fail-safe's `command`, and new code under roamers.
+- Five copies. `--rooms --copies 5` has faults for them, which have never run.
+- A third site with `leads = false`, a sink with a gap, real power cuts and separate machines.
+- A restarted roamer's seat counts for up to 100 ms before its readings are taken, and those are not counted as dropped. The check allows that, since the manual says that a new seat promises silence.
