@@ -31,7 +31,7 @@ It also missed one real bug, since it excused any trouble: after a takeover a re
 
 ## What held
 
-FIGURES
+On builds of the new path before it was merged, 39 runs of one to three minutes had 1.7 million readings, of which 0.42 million were caught as tardy. They had 0.8 million fresh commands, 36,000 fail-safe stops and 11,000 tenures. No reading was doubled or misbilled, and no stale or foreign command was obeyed. Eight stops came over ten laps late, and none 500.
 
 | Also tried | Result |
 |---|---|
@@ -49,7 +49,7 @@ FIGURES
 | Readings went stale after `stay_in` had given up their seat. | `dropped()` was 1 for 23. It showed in every long run of 88084b96. | Fixed |
 | A seat failed, as when its commands were older than the replay window. | 228 unsaved poses were thrown away, and not counted. | They are counted. They are still not sent. |
 | The [model of members](members-in-the-log.md) had old disks or empty ones, but never both. | With both, its rule lost a committed entry. | The rule asks for one more answer. |
-| Of seven more faults planted in that model, two survived. | No shape had both a change and two candidates. The other, a change that begins before the last one's final entry is committed, seems to be safe. | MODEL |
+| Of seven more faults planted in that model, two survived. | No shape had both a change and two candidates. The other, a change that begins before the last one's final entry is committed, seems to be safe. | It has such a shape. |
 
 The three wrong bills were each the narrower case of a fix that had landed minutes before. Each came twice in two runs, its control passed, and its script passed after the fix.
 

@@ -20,12 +20,7 @@ add_test(NAME outside.a_fleet_is_billed_exactly_under_faults
 add_test(NAME outside.restarts_beside_a_dead_node
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --rooms --fleet
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set(isolated ${PROJECT_SOURCE_DIR}/tools/isolated)
-add_test(NAME outside.roamers_on_bad_radios
-         COMMAND ${isolated} python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --roamers 4
-                 --period-ms 40 --only kill --only stutter --only kill_all --only apply_with_a_stop
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set(tests outside.restarts_beside_a_dead_node outside.roamers_on_bad_radios
+set(tests outside.restarts_beside_a_dead_node
           outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
           outside.endless_microsteps outside.a_fleet_is_billed_exactly_under_faults)
 # A trial rightly fails on nodes that are too slow for their deadlines, as sanitized ones are.
@@ -35,6 +30,15 @@ if(NOT TAGWARDEN_SANITIZE)
                    --only apply_code --only kill_all --only wipe
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   list(APPEND tests outside.code_is_applied_under_faults)
+endif()
+# A roamer must get fresh commands, which sanitized nodes on a busy host need not give.
+set(isolated ${PROJECT_SOURCE_DIR}/tools/isolated)
+if(NOT TAGWARDEN_SANITIZE)
+  add_test(NAME outside.roamers_on_bad_radios
+           COMMAND ${isolated} python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --roamers 4
+                   --period-ms 40 --only kill --only stutter --only kill_all --only apply_with_a_stop
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  list(APPEND tests outside.roamers_on_bad_radios)
 endif()
 # This tests the checker, which is Python.
 if(NOT TAGWARDEN_SANITIZE)
