@@ -115,6 +115,19 @@ TEST_F(Banks, AnIngressTakesTheTypeOfTheInputItFeeds) {
   EXPECT_EQ(federation.federates[1].ingress.progress_every, 5ms);
 }
 
+TEST_F(Banks, ACellSaysYesOrNoAsSheetsDo) {
+  write("m.csv", "id,lit\na,1\nb,0\nc,Yes\nd,NO\n");
+  const std::string text =
+      "federate.s = { type = 'Sensor', rows = 'm.csv', params.lit.column = 'lit', complete.column = 'lit' }";
+  const Federation federation = load(text);
+  for (FederateId id = 0; id < 4; ++id) {
+    EXPECT_EQ(params(federation, id)["lit"], id % 2 == 0);
+    EXPECT_EQ(federation.federates[id].complete, id % 2 == 0);
+  }
+  write("m.csv", "id,lit\na,2\n");
+  EXPECT_THAT(problems(text), testing::Contains(testing::HasSubstr("true or false")));
+}
+
 TEST_F(Banks, FilesAreReadAsPeopleSaveThem) {
   write("m.csv",
         "\xEF\xBB\xBFzone , label,lit\r\n\r\n 4.0 ,\"say \"\"hi\"\", "

@@ -1,3 +1,5 @@
+#include <arpa/inet.h>
+
 #include <map>
 #include <set>
 #include <sstream>
@@ -22,6 +24,11 @@ std::string as_host(const Value& value) {
   if (host.empty() || host.find_first_of(" /") != std::string::npos || std::ranges::count(host, ':') == 1) {
     throw Error("expected a host name or an address, with no port, not {}", quoted(value));
   }
+  if (host.find_first_of("[]") != std::string::npos)
+    throw Error("write the address {} without brackets", quoted(value));
+  // A resolver takes 010 for octal, and 10.1 for 10.0.0.1.
+  if (in_addr read{}; ::inet_aton(host.c_str(), &read) != 0 && ::inet_pton(AF_INET, host.c_str(), &read) != 1)
+    throw Error("write the address {} as four decimal numbers with no leading zeros", quoted(value));
   return host;
 }
 

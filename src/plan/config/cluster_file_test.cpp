@@ -63,6 +63,17 @@ cluster.toml:5: error: node: the key "port" is missing
 )");
 }
 
+TEST(ClusterFile, AnAddressMeansWhatItSeemsTo) {
+  const auto problems = [](const char* host) {
+    return describe(
+        parse_cluster(fmt::format("node = [{{ name = 'a', host = '{}', port = 1 }}]", host)).problems);
+  };
+  EXPECT_THAT(problems("[::1]"), HasSubstr("without brackets"));
+  for (const char* host : {"127.0.0.010", "127.1", "0x7f.0.0.1"})
+    EXPECT_THAT(problems(host), HasSubstr("four decimal numbers"));
+  for (const char* host : {"::1", "127.0.0.10", "010.example"}) EXPECT_EQ(problems(host), "");
+}
+
 TEST(ClusterFile, ANodesNameIsSafeAsAFolders) {
   EXPECT_THAT(describe(parse_cluster("node = [{ name = '../a', host = 'h', port = 1 }]").problems),
               HasSubstr("must start with a letter"));

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <memory>
 #include <span>
 #include <tuple>
 
 #include "config/limits.hpp"
 #include "config/problems.hpp"
+#include "config/read_file.hpp"
 
 namespace tw::config {
 namespace {
@@ -35,14 +35,6 @@ std::string_view take_line(std::string_view& text) {
   const std::string_view line = text.substr(0, length + (text.substr(length).starts_with("\r\n") ? 2 : 1));
   text.remove_prefix(line.size());
   return line;
-}
-
-void check_utf8(std::string_view line, Location location) {
-  try {
-    boost::locale::conv::utf_to_utf<char>(line.begin(), line.end(), boost::locale::conv::stop);
-  } catch (const boost::locale::conv::conversion_error&) {
-    throw LocatedError(location, "this line is not UTF-8; save the file with that encoding");
-  }
 }
 
 std::string_view without_byte_order_mark(std::string_view text) {
@@ -133,7 +125,7 @@ void read_csv(std::string_view text, CsvLayout layout, std::uint32_t file, const
   std::uint32_t row_line = 1;
   for (std::uint32_t line = 1; !text.empty(); ++line) {
     const std::string_view bytes = take_line(text);
-    check_utf8(bytes, {file, line});
+    if (line_not_in_utf8(bytes)) throw LocatedError({file, line}, not_utf8);
     if (line < layout.header_line) continue;
     if (row.cells.empty() && parser.entry_pos == 0) row_line = line;
     if (csv_parse(&parser, bytes.data(), bytes.size(), Row::add_cell, Row::end, &row) != bytes.size() ||

@@ -40,7 +40,8 @@ struct Field {
   std::vector<std::string> own_names;  // Of its own fields, if it is a record.
 
   [[nodiscard]] Bytes encode(const Value& value) const {
-    Value given = kind == Kind::boolean || kind >= Kind::list ? spelt_by(value) : value;
+    Value given = kind >= Kind::list ? spelt_by(value) : value;
+    if (kind == Kind::boolean) given = as_bool(value);
     read_numbers(schema, 0, given);
     return module::from_json(schema, given, default_value);
   }

@@ -1,6 +1,7 @@
 #include "config/read_file.hpp"
 
 #include <array>
+#include <boost/locale/utf.hpp>
 #include <cerrno>
 #include <memory>
 #include <system_error>
@@ -28,6 +29,17 @@ std::string read_file(const std::filesystem::path& file, std::uint64_t limit) {
       throw Error("{} is larger than the limit of {} MiB", file.string(), limit >> 20U);
   }
   return text;
+}
+
+std::optional<std::uint32_t> line_not_in_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  std::uint32_t line = 1;
+  for (const char* next = text.begin(); next != text.end();) {
+    const utf::code_point letter = utf::utf_traits<char>::decode(next, text.end());
+    if (letter == utf::illegal || letter == utf::incomplete) return line;
+    if (letter == '\n') ++line;
+  }
+  return std::nullopt;
 }
 
 }  // namespace tw::config

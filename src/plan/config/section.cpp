@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "config/limits.hpp"
+#include "config/read_file.hpp"
 #include "config/suggest.hpp"
 
 namespace tw::config {
@@ -56,6 +57,10 @@ std::optional<toml::table> parse_toml(std::string_view text, Problems& problems)
         {},
         fmt::format("the file has more than the limit of {} keys and values; put long lists in a CSV file",
                     limits::toml_values));
+    return std::nullopt;
+  }
+  if (const std::optional<std::uint32_t> line = line_not_in_utf8(text)) {
+    problems.error({0, *line}, not_utf8);
     return std::nullopt;
   }
   try {

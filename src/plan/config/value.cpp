@@ -109,6 +109,11 @@ std::vector<std::string> as_texts(const Value& value) {
 }
 
 bool as_bool(const Value& value) {
+  if (value.is_string()) {
+    const auto& text = value.get_ref<const std::string&>();
+    if (text == "1" || boost::iequals(text, "yes")) return true;
+    if (text == "0" || boost::iequals(text, "no")) return false;
+  }
   const Value spelt = spelt_by(value);
   if (!spelt.is_boolean()) expected("true or false", value);
   return spelt.get<bool>();
