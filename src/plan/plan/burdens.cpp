@@ -17,7 +17,6 @@ constexpr double least_gain = 1e3;  // Far above rounding, and a thousandth of a
 constexpr int most_passes = 8;
 constexpr std::size_t settled_one_in = 50;  // A pass that moves no more of the units is the last.
 constexpr std::size_t most_candidates = 8;
-constexpr std::size_t most_reviews = 8;
 
 }  // namespace
 
@@ -152,14 +151,11 @@ void Burdens::employ_idle_nodes() {
   for (UnitId unit = 0; unit < units_.all.size(); ++unit) {
     if (units_.all[unit].pin == none) easiest.emplace(-try_move(unit, idle.front()), unit);
   }
-  // Round a hub each move dates every entry. So the old order has to do once all have had a few reviews.
-  std::size_t allowance = most_reviews * (units_.all.size() + 2 * units_.arcs.size());
   for (auto node = idle.begin(); node != idle.end() && !easiest.empty();) {
     const auto [ease_before, unit] = easiest.top();
     easiest.pop();
     if (nodes_[node_of_[unit]].units == 1) continue;
-    allowance -= std::min(allowance, 1 + arcs_of_[unit].size());
-    const double ease_now = allowance > 0 ? -try_move(unit, *node) : ease_before;
+    const double ease_now = -try_move(unit, *node);
     if (ease_now < ease_before - least_gain) {
       easiest.emplace(ease_now, unit);
     } else {

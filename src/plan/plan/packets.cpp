@@ -1,6 +1,7 @@
 #include "plan/packets.hpp"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <map>
 
@@ -12,11 +13,40 @@ namespace {
 /// Parcels that come while a batch is on its way share the next.
 constexpr double most_batches = 700;
 
+constexpr double packet_bytes = 1'400;
+/// A seat's holder sends one and gets one at each tick of its fastest port, and some are repeated.
+constexpr double datagrams_a_tick = 2.3;
+
 double a_second(Duration period) { return std::chrono::duration<double>{1} / period; }
 
 double at_most_every(Duration spacing, double rate) {
   return spacing > Duration{} ? std::min(rate, a_second(spacing)) : rate;
 }
+
+double bytes_of(const Traffic::Flow& flow) { return flow.messages * flow.bytes; }
+
+/// By ShardId: what its log grows by, and what its clients exchange with it.
+struct Volumes {
+  Volumes(const Topology& topology, const Traffic& traffic, const Plan& plan)
+      : logged(plan.shards.size()), with_clients(plan.shards.size()) {
+    std::map<std::string_view, double> ticks_of_seats;
+    for (FederateId id = 0; id < topology.size(); ++id) {
+      const FederateDecl& federate = topology.federate(id);
+      const ShardId shard = plan.placements[id].shard;
+      for (std::size_t output = 0; output < federate.output_widths.size(); ++output)
+        logged[shard] += federate.output_widths[output] * bytes_of(traffic.flows[topology.port(id, output)]);
+      if (topology.type(id).kind != abi::Kind::ingress) continue;
+      with_clients[shard].bytes += bytes_of(traffic.flows[topology.port(id, 0)]);
+      if (!federate.seat) continue;
+      double& ticks = ticks_of_seats[federate.seat->name];
+      with_clients[shard].packets += datagrams_a_tick * std::max(0.0, federate.rate - ticks);
+      ticks = std::max<double>(ticks, federate.rate);
+    }
+  }
+
+  std::vector<double> logged;
+  std::vector<Carried> with_clients;
+};
 
 }  // namespace
 
@@ -25,22 +55,32 @@ double link_packets(double parcels) {
   return parcels + at_most_every(link::ack_delay, 2 * parcels);
 }
 
-std::vector<double> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan) {
+std::vector<Carried> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan) {
   std::map<Pair, double> ticks;  // By link.
+  std::map<Pair, double> bytes;
+  boost::unordered_flat_set<std::tuple<PortId, std::uint32_t, ShardId>> sent;
+  Volumes volumes{topology, traffic, plan};
   std::vector<double> own_ticks(plan.shards.size());
   for (const Connection& wire : topology.federation.connections) {
     const ShardId from = plan.placements[wire.from].shard;
     const ShardId to = plan.placements[wire.to].shard;
     const double rate = traffic.flows[topology.port(wire)].tags;
     if (!topology.federate(wire.from).timers.empty()) own_ticks[from] = std::max(own_ticks[from], rate);
-    if (from != to) ticks[{from, to}] = std::max(ticks[{from, to}], rate);
+    if (from == to || !sent.emplace(topology.port(wire), wire.output_slot, to).second) continue;
+    ticks[{from, to}] = std::max(ticks[{from, to}], rate);
+    bytes[{from, to}] += bytes_of(traffic.flows[topology.port(wire)]);
+    volumes.logged[to] += bytes_of(traffic.flows[topology.port(wire)]);
   }
 
-  std::vector<double> packets(plan.cluster.nodes.size());
-  const auto exchange = [&](WorkerAddress one, WorkerAddress other, double rate) {
+  std::vector<Carried> carried(plan.cluster.nodes.size());
+  const auto add = [&](WorkerAddress end, Carried more) {
+    carried[end.node].packets += more.packets + more.bytes / packet_bytes;
+    carried[end.node].bytes += more.bytes;
+  };
+  const auto exchange = [&](WorkerAddress one, WorkerAddress other, Carried more) {
     if (one.node == other.node) return;
-    packets[one.node] += rate;
-    packets[other.node] += rate;
+    add(one, more);
+    add(other, more);
   };
   std::vector<double> arrivals(plan.shards.size());
   for (const ShardSpec& shard : plan.shards) {
@@ -48,7 +88,8 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
       const double parcels =
           at_most_every(std::max(link.spacing, shard.commit_spacing), ticks[{shard.id, link.to}]);
       arrivals[link.to] += parcels;
-      exchange(shard.copies.front(), link.copies.front(), link_packets(parcels));
+      exchange(shard.copies.front(), link.copies.front(),
+               {link_packets(parcels), bytes[{shard.id, link.to}]});
     }
   }
   for (const ShardSpec& shard : plan.shards) {
@@ -59,9 +100,11 @@ std::vector<double> estimate_packets(const Topology& topology, const Traffic& tr
     // Fitted: runs show about one more exchange at each beat than entries and their receipts account for.
     const double extra = std::min(batches, beats);
     for (const WorkerAddress copy : std::span{shard.copies}.subspan(1))
-      exchange(shard.copies.front(), copy, 2 * (extra + std::max(batches, beats)));
+      exchange(shard.copies.front(), copy,
+               {2 * (extra + std::max(batches, beats)), volumes.logged[shard.id]});
+    add(shard.copies.front(), volumes.with_clients[shard.id]);
   }
-  return packets;
+  return carried;
 }
 
 }  // namespace tw::plan

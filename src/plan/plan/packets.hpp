@@ -1,7 +1,6 @@
 #pragma once
 
-// What the network carries, in packets a second. It models one-core machines whose packets are large
-// enough for a batch.
+// What the network carries in a second.
 
 #include "model/plan.hpp"
 #include "plan/traffic.hpp"
@@ -11,7 +10,12 @@ namespace tw::plan {
 /// At either end of a link with that many parcels a second, both ways together.
 double link_packets(double parcels);
 
-/// For each node, in and out, while every shard is at its planned leader.
-std::vector<double> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan);
+struct Carried {
+  double packets = 0;  // Of at most 1,500 bytes.
+  double bytes = 0;
+};
+
+/// For each node, in and out, while every shard is at its planned leader and every seat is held.
+std::vector<Carried> estimate_packets(const Topology& topology, const Traffic& traffic, const Plan& plan);
 
 }  // namespace tw::plan

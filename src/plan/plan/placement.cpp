@@ -17,8 +17,8 @@ namespace {
 
 /// Up to here every node talks to every other anyway, so an even load is all that there is to gain.
 constexpr std::uint32_t few_nodes = 8;
-/// With more, a node may get this much to keep a group whole, however little its share is.
-constexpr double roomy_load = 3 * light_load;
+/// Of a node's share, so that the bulk work which it takes from others leaves it room.
+constexpr double most_gathered = 0.25;
 constexpr double pieces_per_share = 8;
 constexpr double most_imbalance = 1.05;
 
@@ -129,7 +129,7 @@ void weigh_stakes_in(Units& units) {
 /// By UnitId. A bundle steps aside as a whole for `apart`, and comes to pieces only where that is not enough.
 std::vector<NodeId> separate_bundles(const Federation& federation, const Units& units, const Units& bundles,
                                      std::vector<NodeId> node_of_bundle, std::uint32_t nodes,
-                                     Findings& findings) {
+                                     std::vector<Crowded>& crowded) {
   const auto nodes_of_units = [&] {
     std::vector<NodeId> node_of = bundles.of;
     for (NodeId& node : node_of) node = node_of_bundle[node];
@@ -141,7 +141,7 @@ std::vector<NodeId> separate_bundles(const Federation& federation, const Units& 
   separate(bundles, federation.apart.size(), of_bundles, nodes, node_of_bundle);
 
   std::vector<NodeId> node_of = nodes_of_units();
-  report(federation, units, separate(units, federation.apart.size(), of_units, nodes, node_of), findings);
+  crowded = separate(units, federation.apart.size(), of_units, nodes, node_of);
   return node_of;
 }
 
@@ -155,9 +155,32 @@ Units regroup(const Units& units, std::span<const UnitId> bundle_of, std::span<c
   return merger.finish(units);
 }
 
+/// Beside a busy realtime shard, a bulk shard commits all the time, and is linked to all others. So the bulk
+/// work of several nodes goes to the first of them.
+void gather_bulk(const Units& units, std::uint32_t nodes, double share, std::vector<NodeId>& node_of) {
+  const auto is_free = [](const Unit& unit) {
+    return !unit.realtime && unit.pin == none && unit.apart.empty();
+  };
+  std::vector<double> bulk(nodes);
+  std::vector<double> urgent(nodes);
+  for (UnitId unit = 0; unit < units.all.size(); ++unit)
+    (units.all[unit].realtime ? urgent : bulk)[node_of[unit]] += units.all[unit].load;
+  std::vector<NodeId> gathered_at = counting(nodes);
+  for (NodeId node = 1, host = 0; node < nodes; ++node) {
+    if (urgent[node] < light_load || bulk[node] == 0) continue;
+    if (bulk[host] == 0 || bulk[host] + bulk[node] > std::max(roomy_load, most_gathered * share)) host = node;
+    if (host != node) bulk[host] += bulk[node];
+    gathered_at[node] = host;
+  }
+  for (UnitId unit = 0; unit < units.all.size(); ++unit) {
+    if (is_free(units.all[unit])) node_of[unit] = gathered_at[node_of[unit]];
+  }
+}
+
 /// Here a node goes by its place among the `leaders`, in the pins of `units` too.
 std::vector<WorkerAddress> place_on(std::span<const NodeId> leaders, const Topology& topology,
-                                    const Units& units, const Cluster& cluster, Findings& findings) {
+                                    const Units& units, const Cluster& cluster,
+                                    std::vector<Crowded>& crowded) {
   const auto nodes = static_cast<std::uint32_t>(leaders.size());
   const std::vector<double> loads = units.loads();
   const double share = std::accumulate(loads.begin(), loads.end(), 0.0) / nodes;
@@ -167,17 +190,18 @@ std::vector<WorkerAddress> place_on(std::span<const NodeId> leaders, const Topol
   const std::vector<NodeId> node_of_unit = separate_bundles(
       topology.federation, units, bundles,
       nodes <= few_nodes ? cut(bundles, nodes, nodes) : place_by_packets(bundles, nodes, share, most_load),
-      nodes, findings);
+      nodes, crowded);
 
   bundles = regroup(units, bundles.of, node_of_unit);
   weigh_stakes_in(bundles);
   std::vector<NodeId> node_of(bundles.all.size());
   for (UnitId unit = 0; unit < units.all.size(); ++unit) node_of[bundles.of[unit]] = node_of_unit[unit];
-  if (has_idle_node(node_of, nodes)) {
+  if (nodes <= few_nodes && has_idle_node(node_of, nodes)) {
     Burdens burdens{bundles, std::move(node_of), nodes, most_load};
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
   }
+  gather_bulk(bundles, nodes, share, node_of);
   for (NodeId& node : node_of) node = leaders[node];
   std::vector<UnitId> bundle_of = units.of;
   for (UnitId& unit : bundle_of) unit = bundles.of[unit];
@@ -193,15 +217,27 @@ std::vector<WorkerAddress> place_on(std::span<const NodeId> leaders, const Topol
 
 std::vector<WorkerAddress> place(const Topology& topology, Units units, const Cluster& cluster,
                                  Findings& findings) {
-  std::vector<NodeId> pinned;
-  for (const Unit& unit : units.all) {
-    if (unit.pin != none) pinned.push_back(unit.pin);
+  std::vector<NodeId> pins;
+  for (const Unit& unit : units.all) pins.push_back(unit.pin);
+  std::vector<NodeId> pinned = pins;
+  std::erase(pinned, none);
+  std::size_t count = count_leaders(topology, units, cluster);
+  for (const Grouping& group : topology.federation.apart) count = std::max(count, group.federates.size());
+
+  // Overlapping `apart` groups may need more nodes than any one of them has members.
+  for (;; count *= 2) {
+    const std::vector<NodeId> leaders = spread_leaders(cluster, pinned, count);
+    for (UnitId unit = 0; unit < pins.size(); ++unit) {
+      if (pins[unit] != none)
+        units.all[unit].pin = std::ranges::lower_bound(leaders, pins[unit]) - leaders.begin();
+    }
+    std::vector<Crowded> crowded;
+    std::vector<WorkerAddress> homes = place_on(leaders, topology, units, cluster, crowded);
+    const auto could_move = [&](const Crowded& each) { return pins[each.unit] == none; };
+    if (count < cluster.nodes.size() && std::ranges::any_of(crowded, could_move)) continue;
+    report(topology.federation, units, crowded, findings);
+    return homes;
   }
-  const std::vector<NodeId> leaders = spread_leaders(cluster, pinned, cluster.nodes.size());
-  for (Unit& unit : units.all) {
-    if (unit.pin != none) unit.pin = std::ranges::lower_bound(leaders, unit.pin) - leaders.begin();
-  }
-  return place_on(leaders, topology, units, cluster, findings);
 }
 
 }  // namespace tw::plan

@@ -1,15 +1,11 @@
 #include "plan/ring.hpp"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 namespace tw::plan {
 namespace {
-
-/// So that planning takes no longer for each node of a large cluster.
-constexpr int most_neighbours = 6;
-/// Leading weighs as much as following two leaders.
-constexpr std::size_t weight_of_leading = 2;
 
 /// The racks take turns, so that most neighbours are in different ones.
 std::vector<NodeId> ring_of(const Cluster& cluster) {
@@ -38,48 +34,39 @@ std::vector<NodeId> spread_leaders(const Cluster& cluster, std::span<const NodeI
     return in_rack[spec.rack.empty() ? spec.name : spec.rack];
   };
   for (const NodeId node : leaders) ++leaders_beside(node);
+  const auto leads_at = [&](std::size_t place) { return leaders.contains(ring[place % ring.size()]); };
+  const auto crowding = [&](std::size_t place) {
+    return std::pair{leads_at(place + ring.size() - 1) || leads_at(place + 1), leaders_beside(ring[place])};
+  };
   for (std::size_t part = 0; part < count && leaders.size() < count; ++part) {
-    const std::size_t first = part * ring.size() / count;
-    const auto stretch = std::span{ring}.subspan(first, (part + 1) * ring.size() / count - first);
-    if (std::ranges::any_of(stretch, [&](NodeId node) { return leaders.contains(node); })) continue;
-    const NodeId node = std::ranges::min(stretch, {}, leaders_beside);
+    std::vector<std::size_t> stretch((part + 1) * ring.size() / count - part * ring.size() / count);
+    std::iota(stretch.begin(), stretch.end(), part * ring.size() / count);
+    if (std::ranges::any_of(stretch, leads_at)) continue;
+    // Going backwards through the racks never brings two leaders side by side.
+    if (!cluster.nodes[ring[stretch.front()]].rack.empty()) std::ranges::reverse(stretch);
+    const NodeId node = ring[std::ranges::min(stretch, {}, crowding)];
     leaders.insert(node);
     ++leaders_beside(node);
   }
   return {leaders.begin(), leaders.end()};
 }
 
-// Where all nodes lead, these are its two neighbours in the ring, which costs each node only two peers.
-std::vector<std::array<NodeId, 2>> choose_followers(const Cluster& cluster,
-                                                    const std::vector<bool>& is_leader) {
+std::vector<std::array<NodeId, 2>> choose_followers(const Cluster& cluster) {
   const std::vector<NodeId> ring = ring_of(cluster);
-  const std::size_t all_weights = (weight_of_leading + 2) * std::ranges::count(is_leader, true);
-  std::vector<std::size_t> weights(ring.size());
-  for (NodeId node = 0; node < ring.size(); ++node) weights[node] = is_leader[node] ? weight_of_leading : 0;
-  const auto reluctance = [&](NodeId node) {
-    const bool is_full = weights[node] * ring.size() >= all_weights;
-    return std::tuple{is_full, is_leader[node], is_leader[node] && !is_full ? 0 : weights[node]};
-  };
-
   std::vector<std::array<NodeId, 2>> followers(ring.size());
   for (std::size_t place = 0; place < ring.size(); ++place) {
     const NodeId leader = ring[place];
-    if (!is_leader[leader]) continue;
-    const auto choose = [&](std::size_t stride, NodeId taken) {
-      NodeId best = taken;
-      int seen = 0;
-      for (std::size_t steps = 1; steps < ring.size() && seen < most_neighbours; ++steps) {
+    const auto nearest = [&](std::size_t stride, NodeId taken) {
+      for (std::size_t steps = 1; steps < ring.size(); ++steps) {
         const NodeId node = ring[(place + steps * stride) % ring.size()];
-        if (!cluster.may_share_a_shard(node, leader) || !cluster.may_share_a_shard(node, taken) ||
-            (taken == leader && !cluster.nodes[node].leads))
-          continue;
-        if (seen++ == 0 || reluctance(node) < reluctance(best)) best = node;
+        if (cluster.may_share_a_shard(node, leader) && cluster.may_share_a_shard(node, taken) &&
+            (taken != leader || cluster.nodes[node].leads))
+          return node;
       }
-      ++weights[best];
-      return best;
+      return taken;
     };
-    const NodeId after = choose(1, leader);
-    followers[leader] = {after, choose(ring.size() - 1, after)};
+    const NodeId after = nearest(1, leader);
+    followers[leader] = {after, nearest(ring.size() - 1, after)};
   }
   return followers;
 }

@@ -12,9 +12,8 @@ namespace tw::plan {
 /// The `pinned` nodes, and others up to `count` in all, spread evenly over the cluster and its racks. Sorted.
 std::vector<NodeId> spread_leaders(const Cluster& cluster, std::span<const NodeId> pinned, std::size_t count);
 
-/// By NodeId, the two nodes that hold a leader's copies. Where the cluster is too small, a node is repeated.
-/// They lead nothing themselves as far as that leaves none with more than its share. The first may lead.
-std::vector<std::array<NodeId, 2>> choose_followers(const Cluster& cluster,
-                                                    const std::vector<bool>& is_leader);
+/// By NodeId, the two that hold its shards' copies: its neighbours, which costs it only two peers. The first
+/// may lead. Where the cluster is too small, a node is repeated.
+std::vector<std::array<NodeId, 2>> choose_followers(const Cluster& cluster);
 
 }  // namespace tw::plan

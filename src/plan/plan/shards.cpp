@@ -84,11 +84,9 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
 
   std::uint32_t leading = 0;
   for (const auto& [key, federates] : members) leading = std::max(leading, key.worker);
-  std::vector<bool> is_leader;
-  for (const NodeSpec& node : cluster.nodes) is_leader.push_back(node.leads);
 
   plan.placements.resize(topology.size());
-  const std::vector<std::array<NodeId, 2>> followers_of = choose_followers(cluster, is_leader);
+  const std::vector<std::array<NodeId, 2>> followers_of = choose_followers(cluster);
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
   for (auto& [key, federates] : members) {
     const auto shard = static_cast<ShardId>(plan.shards.size());

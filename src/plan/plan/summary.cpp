@@ -181,8 +181,11 @@ Summary summarize(const Federation& federation, const Plan& plan) {
       .name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
   add_shards_and_nodes(plan, traffic, summary);
   add_heirs(plan, summary);
-  const std::vector<double> packets = estimate_packets(topology, traffic, plan);
-  for (NodeId node = 0; node < packets.size(); ++node) summary.nodes[node].packets = packets[node];
+  const std::vector<Carried> carried = estimate_packets(topology, traffic, plan);
+  for (NodeId node = 0; node < carried.size(); ++node) {
+    summary.nodes[node].packets = carried[node].packets;
+    summary.nodes[node].bytes = carried[node].bytes;
+  }
   add_rates(topology, plan, traffic, summary);
   const Precedence precedence{topology, plan, ranks};
   add_maxwaits(topology, plan, slack_with_margins(precedence), summary);

@@ -18,6 +18,7 @@ struct Summary {
     std::size_t peers =
         0;               // Nodes that it exchanges messages or copies with, while no shard has failed over.
     double packets = 0;  // In and out.
+    double bytes = 0;
   };
 
   struct Shard {

@@ -42,7 +42,7 @@ std::string heirs_text(std::span<const Summary::Shard> shards) {
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, python, pinned, worker, copies, federates,
                                    load, links_in, links_out, heir_wait_ms, heir_trouble)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
@@ -55,10 +55,10 @@ std::string summary_text(const Summary& summary) {
                       rate_text(summary.delivered), rate_text(summary.between_shards),
                       rate_text(summary.between_nodes));
 
-  text += "\nNodes\n  name          federates   events/s  peers  packets/s\n";
+  text += "\nNodes\n  name          federates   events/s  peers  packets/s     MB/s\n";
   for (const Summary::Node& node : summary.nodes)
-    text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6} {:>10.0f}\n", node.name, node.federates, node.load,
-                        node.peers, node.packets);
+    text += fmt::format("  {:<13} {:>9} {:>10.0f} {:>6} {:>10.0f} {:>8.1f}\n", node.name, node.federates,
+                        node.load, node.peers, node.packets, node.bytes / 1e6);
 
   text +=
       "\nShards\n    id  kind             thread  federates   events/s  links in/out  copies, leader first\n";

@@ -1,11 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "plan/fixtures/sketch.hpp"
 #include "plan/lookup.hpp"
 #include "plan/summary.hpp"
+#include "tagwarden/describe.hpp"
 
 namespace tw::plan {
 namespace {
@@ -105,6 +107,51 @@ TEST(Threads, PortsNeedMoreIfEachHasAHolderOfItsOwn) {
   EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 1);
   for (auto& port : ports) port.seat = {.pool = port.name, .name = port.name};
   EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 2);
+}
+
+/// Ports in pools of seats, each with its filter.
+struct Seats : Pairs {
+  explicit Seats(const std::vector<std::uint32_t>& sizes)
+      : Pairs{std::reduce(sizes.begin(), sizes.end()), 0us} {
+    types[ticker] = {.kind = abi::Kind::ingress, .outputs = {{.name = "out"}}};
+    const auto seats = static_cast<FederateId>(federates.size() / 2);
+    for (FederateId id = 0; const std::uint32_t size : sizes) {
+      std::vector<FederateId>& members = together.emplace_back().federates;
+      for (const FederateId end = id + size; id < end; ++id) {
+        federates[id].timers.clear();
+        federates[id].seat =
+            federates[seats + id].seat = {.pool = fmt::format("zone{}", end), .name = federates[id].name};
+        members.insert(members.end(), {id, seats + id});
+      }
+    }
+  }
+};
+
+TEST(Threads, ALargePoolHasOneToItself) {
+  const Plan plan = Seats{{20, 700, 20}}.plan(with_auto_threads(1));
+  EXPECT_EQ(plan.shards.size(), 2);
+  EXPECT_EQ(shard_of(plan, 20).federates.size(), 2 * 700);
+}
+
+TEST(Threads, SoHasOneThatMaySurge) {
+  Seats zones{{20, 30, 20}};
+  for (FederateId id = 20; id < 50; ++id) zones.federates[id].peak_rate = 300;
+  EXPECT_EQ(zones.plan(with_auto_threads(1)).shards.size(), 1);
+  for (FederateId id = 20; id < 50; ++id) zones.federates[id].peak_rate = 2'500;
+  EXPECT_EQ(shard_of(zones.plan(with_auto_threads(1)), 20).federates.size(), 2 * 30);
+  EXPECT_EQ(zones.plan(1).shards.size(), 1) << "the node states one thread";
+}
+
+TEST(Packets, ThoseOfClientsAndTheCopiesBytesCount) {
+  Seats zones{{100}};
+  const Summary::Node empty = summarize(zones, zones.plan(3)).nodes[0];
+  EXPECT_NEAR(empty.packets, 100 * 100 * 2.3, 1'000);
+  zones.types[Sketch::ticker].outputs[0].schema = zones.types[Sketch::relay].outputs[0].schema =
+      schema_of<std::array<std::uint8_t, 700>>();
+  const Summary full = summarize(zones, zones.plan(3));
+  EXPECT_EQ(full.nodes[1].bytes, 14e6);
+  EXPECT_EQ(full.nodes[0].bytes, 7e6 + 2 * 14e6);
+  EXPECT_NEAR(full.nodes[0].packets - empty.packets, 25'000, 1);
 }
 
 TEST(Threads, AFederateThatNeedsMoreThanOneGetsAWarning) {

@@ -14,6 +14,8 @@ using UnitId = std::uint32_t;
 
 /// A node carries this many events a second without noticing, so up to here fewer packets beat an even load.
 inline constexpr double light_load = 50'000;
+/// A node may get this much to keep a group whole, or to spare another a shard, however little its share is.
+inline constexpr double roomy_load = 3 * light_load;
 
 /// Federates that go to one node as a whole: a `together` group, a loop, or a single federate.
 struct Unit {

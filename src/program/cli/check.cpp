@@ -6,6 +6,7 @@
 #include "base/json.hpp"
 #include "cli/planning_options.hpp"
 #include "config/load.hpp"
+#include "plan/losses.hpp"
 
 namespace tw::cli {
 namespace {
@@ -18,6 +19,7 @@ struct CheckResult {
   std::size_t connections = 0;
   std::size_t shards = 0;
   std::size_t nodes = 0;
+  std::optional<plan::Losses> losses{};  // Only for a cluster file.
 };
 
 CheckResult judge(const PlanningOptions& options) {
@@ -32,7 +34,10 @@ CheckResult judge(const PlanningOptions& options) {
           .federates = loaded.federation->federates.size(),
           .connections = loaded.federation->connections.size(),
           .shards = plan->shards.size(),
-          .nodes = given.cluster->nodes.size()};
+          .nodes = given.cluster->nodes.size(),
+          .losses = options.cluster_file.empty()
+                        ? std::nullopt
+                        : std::optional{plan::foresee_losses(*loaded.federation, *plan)}};
 }
 
 void print_json(const CheckResult& result) {
@@ -50,6 +55,18 @@ void print_json(const CheckResult& result) {
                 {"shards", result.shards},
                 {"nodes", result.nodes}});
   }
+  if (result.losses) {
+    out["survives_two_nodes"] = result.losses->survives_two_nodes;
+    for (const plan::Loss& loss : result.losses->all) {
+      Json threads = Json::array();
+      for (const auto& [node, worker, load] : loss.threads)
+        threads.push_back({{"node", node}, {"thread", worker}, {"load", load}});
+      out["losses"].push_back({{"lost", loss.what},
+                               {"stopped_shards", loss.stopped},
+                               {"pinned_shards", loss.pinned},
+                               {"threads", threads}});
+    }
+  }
   fmt::print("{}\n", json_indented(out));
 }
 
@@ -62,6 +79,7 @@ void print_text(const std::string& file, const CheckResult& result) {
   fmt::print("{} is fine: {} and {}, in {} on {}\n", file, counted(result.federates, "federate"),
              counted(result.connections, "connection"), counted(result.shards, "shard"),
              counted(result.nodes, "node"));
+  if (result.losses) fmt::print("{}", plan::losses_text(*result.losses));
 }
 
 }  // namespace
