@@ -393,7 +393,11 @@ class Outbound final : public Leg {
 
   std::optional<Received> next(Duration wait) {
     try {
-      return subscription_->next(wait);
+      std::optional<Received> message = subscription_->next(wait);
+      if (const MessageGap gap = subscription_->take_gap())
+        shared_.say(fmt::format("up to {} events of {} were dropped, since it was too far behind",
+                                gap.messages, route_.durable));
+      return message;
     } catch (const Unavailable&) {
       throw;
     } catch (const ClientError& error) {
