@@ -21,6 +21,13 @@
 The find's script, with `when_full = "gap"`, wrote 8 MB/s for 36 s on a disk of 160 MiB. The brake went on deciding with no lag, and the log stayed between 8 and 20 MiB for a quota of 16.
 That quota is 2 s of its messages, and a cut is trimmed only after the next round of snapshots, which may be 2 s away. So a shard whose quota is that small still refuses ingress now and then.
 
+## What the simulator found
+
+Seeds from 4,500,000 on are cramped, and give their readers small allowances of both kinds. Their applies add, remove and renumber subscribers. Nine of the first 201 failed.
+
+In 4500014 a reader with a gap was owed a few bytes, and so was never cut. It pinned the headers of idle entries until they filled the quota, and the shard then refused its client for good. I had left those out of every count, as `Untaken` did for the sake of a shard that stands. A reader with a gap now pays for them.
+The other eight were the checker's: it did not know that a spent allowance may pause a shard with deadlines. It now excuses what the log marks as `Held`, but only in a shard that has such a reader. That it pauses no sooner than the allowance says is checked only by `Allowance.OneThatAllowsNoGap...`.
+
 ## The two failover bugs
 
 | Find | Cause | Fix |

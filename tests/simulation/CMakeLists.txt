@@ -36,6 +36,8 @@ set_tests_properties(simulation.seeds simulation.cramped simulation.allowances s
                      simulation.node_edits                      PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 # Its disks give a busy log in small pieces, and a copy must move all the same.
 add_test(NAME simulation.move_of_busy_log COMMAND tagwarden-sim --seeds 2007700050 --jobs 1)
+# A reader that is owed little pins idle entries, and must be cut for those too.
+add_test(NAME simulation.idle_entries_are_cut COMMAND tagwarden-sim --seeds 4500014 --jobs 1)
 set_tests_properties(simulation.move_of_busy_log PROPERTIES TIMEOUT 1800)
 
 # Recovery then contradicts what was let out, and each witness must notice.

@@ -29,10 +29,18 @@ void add_allowances(Scenario& scenario, std::uint64_t seed) {
   }
 }
 
+bool may_spend_allowance(const ShardSpec& shard) {
+  const auto pauses = [](const auto& reader) { return !reader.allowance.gaps && reader.allowance.bytes > 0; };
+  return std::ranges::any_of(shard.federates, pauses) || std::ranges::any_of(shard.subscribers, pauses);
+}
+
 void edit_guests(World& world, Plan& wanted) {
   for (ShardSpec& shard : wanted.shards) {
     if (shard.subscribers.empty() || !is_guest(shard.subscribers.front())) continue;
-    shard.subscribers.front().allowance = draw_allowance(world.dice);
+    Allowance& allowance = shard.subscribers.front().allowance;
+    const bool may_pause = may_spend_allowance(shard);
+    allowance = draw_allowance(world.dice);
+    if (!may_pause && !allowance.gaps) allowance.bytes = 0;
     if (world.dice.one_in(2)) shard.subscribers.erase(shard.subscribers.begin());
     if (world.dice.one_in(2)) continue;
     for (Channel channel = 0; channel < shard.own_channels(); channel += 2)

@@ -1,4 +1,5 @@
 #include "simulation/hold_check.hpp"
+#include "simulation/allowances.hpp"
 
 #include <ranges>
 
@@ -62,6 +63,10 @@ class HoldCheck {
     if (settings.hold && settings.hold->proposal == hold_.proposal && !hold_.federates.empty()) return;
     for (const std::uint32_t federate : hold_.federates) decided_at_[federate] = {hold_.from, clock_};
     hold_ = settings.hold.value_or(history::SettingsHold{});
+  }
+
+  void operator()(const history::Held& held) {
+    if (held.is_held || held_until_ == forever) held_until_ = held.is_held ? forever : clock_;
   }
 
   void operator()(const history::Rebind& rebind) {
@@ -173,6 +178,8 @@ class HoldCheck {
   }
 
  private:
+  Time held_until_ = Time::min();  // By the log.
+
   /// A federate's maxwait, with its shift, from some local time on.
   struct Wait {
     Time since{};
@@ -237,7 +244,8 @@ class HoldCheck {
 
   /// Room was short once the tag was due, and its inputs got one maxwait at most after that.
   [[nodiscard]] bool stood_at_fence(const history::Overrun& overrun) const {
-    const Time ended = shortages_.last_end(shard_.id, written_->author, written_->time);
+    Time ended = shortages_.last_end(shard_.id, written_->author, written_->time);
+    if (may_spend_allowance(shard_)) ended = std::max(ended, std::min(held_until_, clock_));
     if (ended < overrun.tag.time) return false;
     const bool has_inputs = !shard_.federates[overrun.federate].inputs.empty();
     const Time limit = has_inputs ? wait_ends(overrun.federate, ended) : ended;

@@ -11,7 +11,6 @@ using history::ReaderId;
 using Kind = ReaderId::Kind;
 
 // About what the log keeps besides the payloads. A reader that is behind pins every entry's header.
-// Entries with no work are left out, since a shard that stands logs those all the same.
 constexpr std::uint64_t bytes_per_message = 16;
 constexpr std::uint64_t bytes_per_entry = 72;
 constexpr std::uint64_t bytes_per_count = std::uint64_t{128} << 10U;
@@ -115,7 +114,7 @@ bool Debts::count() {
     if (bytes == 0) {
       written_.by_channel.assign(parts_.spec.own_channels(), 0);
       written_.by_sink.assign(parts_.spec.federates.size(), 0);
-      written_.for_sinks = written_.headers = 0;
+      written_.for_sinks = written_.headers = written_.idle_headers = 0;
     }
     count_entry(*entry->payload);
     bytes += bytes_per_entry + entry->payload->size();
@@ -123,7 +122,10 @@ bool Debts::count() {
   if (debts_.counted < first) return false;
   for (const ReaderId reader : watched()) {
     // One that stands within these entries is owed what follows them.
-    if (place_of(reader).index <= first) add(reader, {first, written_for(reader) + written_.headers});
+    if (place_of(reader).index > first) continue;
+    // A cut gives the room of idle entries back. A pause would not, since a shard that stands logs them too.
+    const std::uint64_t idle = allowance_of(parts_, reader).gaps ? written_.idle_headers : 0;
+    add(reader, {first, written_for(reader) + written_.headers + idle});
   }
   return true;
 }
@@ -141,7 +143,7 @@ void Debts::count_entry(ByteView batch) {
                           if (!parts_.spec.federates[effect.federate].allowance.gaps)
                             written_.for_sinks += bytes;
                         }});
-  if (has_work) written_.headers += bytes_per_entry;
+  (has_work ? written_.headers : written_.idle_headers) += bytes_per_entry;
 }
 
 std::uint64_t Debts::written_for(ReaderId reader) const {

@@ -30,8 +30,9 @@ class Debts {
   struct Written {
     std::vector<std::uint64_t> by_channel;
     std::vector<std::uint64_t> by_sink;
-    std::uint64_t for_sinks = 0;  // Those that allow no gap.
-    std::uint64_t headers = 0;    // Every reader that is behind keeps these.
+    std::uint64_t for_sinks = 0;     // Those that allow no gap.
+    std::uint64_t headers = 0;       // Every reader that is behind keeps these.
+    std::uint64_t idle_headers = 0;  // Of entries with no work.
   };
 
   [[nodiscard]] std::vector<history::ReaderId> watched() const;
