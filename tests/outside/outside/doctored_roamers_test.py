@@ -18,7 +18,7 @@ class DoctoredRoamers(Doctoring):
     @classmethod
     def setUpClass(cls) -> None:
         super().setUpClass()
-        load = Load(8, 0, seed=1, client_life_s=10**6, patience_s=120, roamers=3, period_ms=50)
+        load = Load(8, 0, seed=1, client_life_s=10**6, patience_s=120, roamers=3, period_ms=40)
         run_local(PROGRAM, cls.work, 3, 3, 1, False, RoamFaults, ["calm"], load)
 
     def doctor_runs(self, kind: str, lie: Callable[[Json], object]) -> None:
@@ -127,6 +127,10 @@ class DoctoredRoamers(Doctoring):
     def test_a_zone_that_was_ignored(self) -> None:
         self.doctor_runs("obey", lambda line: line.update(counting=[0, 1, 2]))
         self.assert_caught("strictest", "had heard")
+
+    def test_a_seat_that_was_lost_for_no_reason(self) -> None:
+        self.doctor_runs("command", lambda line: [line, {**line, "is": "trouble", "text": "malformed"}])
+        self.assert_caught("clients go on", "trouble")
 
     def test_no_fail_safe(self) -> None:
         self.doctor_runs("stop", lambda line: [

@@ -1,11 +1,13 @@
 """Node processes on this machine, and what an operator does with them (docs/running.md)."""
 
+import os
 import random
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -70,6 +72,7 @@ class Nodes:
         origin_ns = int.from_bytes(bytes.fromhex(self.ticket)[ORIGIN_IN_TICKET], "little")
         self.target = Target(program, self.target.cluster, origin_ns + MOST_SKEW)
         self.has_changed = False
+        self.memory = Path(tempfile.mkdtemp(prefix="outside-", dir="/dev/shm"))  # Each host's has a folder.
 
     def init(self, file: Path, *words: str) -> str:
         return subprocess.check_output(self.target.command("init", str(file), f"--data={self.data}", *words),
@@ -82,6 +85,7 @@ class Nodes:
         home = self.record / name  # Sinks write here.
         home.mkdir(exist_ok=True)
         faults = [word for fault in (*self.network_faults, *own_faults) for word in ("--fault", fault)]
+        (self.memory / name).mkdir(exist_ok=True)
         self.starts += 1
         file = [str(self.files.federation)] if self.starts % 4 else []
         command = self.target.command("node", *file, f"--data={self.data}", "--name", name, "--no-realtime",
@@ -90,6 +94,7 @@ class Nodes:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
             self.running[name] = self.parent.submit(
                 subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
+                env=os.environ | {"RUNTIME_DIRECTORY": str(self.memory / name)},
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log).result()
         self.note_back([name])
 
@@ -128,6 +133,11 @@ class Nodes:
         for process in self.running.values():
             process.kill()
             process.wait()
+        shutil.rmtree(self.memory)
+
+    def reboot(self, name: str) -> None:
+        """Its node has ended."""
+        shutil.rmtree(self.memory / name)
 
     def copies_current(self) -> bool:
         """And none raises an alarm. Work may be overdue, since the clients are killed too."""
