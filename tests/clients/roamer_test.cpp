@@ -191,7 +191,7 @@ TEST_F(Roaming, ItKeepsItsSeatAndEachReadingThroughAChangeThatRenumbersItsPorts)
   Wanderer vehicle{connect()};
   vehicle.roamer.stay_in(PoolNames{"near[1]"});
   ASSERT_TRUE(vehicle.enter("near[1]"));
-  write("books.toml", fmt::format("module = \"{}\"\n{}", module_, terminal(patient, R"(
+  write("books.toml", fmt::format(R"(module = "{}"
 [ingress.door]
 [federate.account]
 type = "Ledger"
@@ -199,8 +199,9 @@ type = "Ledger"
 from = "door"
 to = "account"
 [[together]]
-federates = ["account", "shift[C]"]
-)")));
+federates = ["door", "account", "shift[C]"]
+{})",
+                                  module_, terminal(patient)));
   const std::int64_t total = vehicle.count_through([&] {
     Program& apply = command({"apply", "books.toml", "--stop", "--timeout=90s"});
     EXPECT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <random>
 
 #include "base/prefetch.hpp"
@@ -40,24 +39,28 @@ class DelayLine {
       air_.spare.pop_back();
     }
     append(held.bytes, packet);
+    if (packets_.size() == 1) due_ = held.due;
     return true;
   }
 
   /// Calls `pass(packet, route)` for each that is due by `now`. That must not give this line another.
   template <class Pass>
   void release(Duration now, Pass pass) {
-    for (; !packets_.empty() && due() <= now; packets_.pop_front()) {
+    while (due_ <= now && !packets_.empty()) {
       Packet& first = packets_.front();
       pass(std::span{first.bytes}, first.route);
       first.bytes.clear();
       if (air_.spare.size() < most_spare) air_.spare.push_back(std::move(first.bytes));
+      packets_.pop_front();
+      due_ = packets_.empty() ? forever : packets_.front().due;
     }
   }
 
   [[nodiscard]] bool delays() const { return radio_.delay + radio_.jitter > Duration{}; }
-  [[nodiscard]] Duration due() const { return packets_.empty() ? forever : packets_.front().due; }
+  [[nodiscard]] Duration due() const { return due_; }
+  void fetch_queue() const { prefetch<2>(packets_.begin()); }
   void fetch_if_due(Duration now) const {
-    if (due() <= now) prefetch<4>(packets_.front().bytes.data());
+    if (due_ <= now) prefetch<8>(packets_.front().bytes.data());
   }
 
  private:
@@ -69,7 +72,8 @@ class DelayLine {
     Bytes bytes;
   };
 
-  net::FlatQueue<boost::container::small_vector<Packet, 2>> packets_;
+  Duration due_ = forever;  // It spares a look at the queue, which is seldom in the cache.
+  net::FlatQueue<std::vector<Packet>> packets_;
   const BadRadio& radio_;
   Air& air_;
 };

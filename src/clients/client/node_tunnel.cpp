@@ -186,6 +186,8 @@ void NodeTunnel::open_socket() {
   boost::system::error_code error;
   net::Udp::socket socket{thread_.io};
   socket.connect(node_address_, error);
+  // The kernel looks into each datagram before it says that a blocking socket is ready.
+  if (!error) socket.non_blocking(true, error);
   buffer_bytes_ = net::widen_buffers(socket, client_buffer_bytes);
   if (!error && thread_.watch(socket.native_handle(), *this)) socket_ = socket.release();
 }
@@ -318,13 +320,18 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
   const bool receives = arriving_.due() <= now || (has_datagrams() && !arriving_.delays());
   const bool writes = ticks_at_ <= now;
   if (depth == 1) {
-    leaving_.fetch_if_due(now);
-    arriving_.fetch_if_due(now);
-    if (!receives && !writes) return false;
+    if (writes || leaving_.due() <= now) leaving_.fetch_queue();
+    if (receives || has_datagrams()) arriving_.fetch_queue();
+    if (!receives && !writes) return leaving_.due() <= now;
     prefetch_between(&heard_at_, reinterpret_cast<const char*>(&tunnel_) + net::Tunnel::tick_bytes);
     return true;
   }
-  if (depth == 2 && node_) prefetch(&node_->lapsed);
+  if (depth == 2) {
+    leaving_.fetch_if_due(now);
+    arriving_.fetch_if_due(now);
+    if (!receives && !writes) return false;
+    if (node_) prefetch(&node_->lapsed);
+  }
   bool has_more = false;
   for (const auto& [number, call] : calls_) {
     if (depth == 2) {

@@ -239,8 +239,9 @@ class RawRoamer::Journey {
 
   void fetch_for_command(const Watch& watch, unsigned depth) const {
     if (depth > 0) {
-      return watchdog_.vigil_->show_memory(&watch - watches_.data(),
-                                           [](const auto*... parts) { (prefetch_all(parts), ...); });
+      for (std::size_t device = 0; device <= first_command; ++device)
+        watchdog_.vigil_->show_memory(device, [](const auto*... parts) { (prefetch_all(parts), ...); });
+      return;
     }
     prefetch<6>(watchdog_.vigil_.get());
     prefetch(watch.latest.data());
