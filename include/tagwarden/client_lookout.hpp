@@ -240,7 +240,7 @@ class Vigil {
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
   template <class Test>
-  void await_stop(std::unique_lock<InheritingMutex>& lock, const Device& device, const Test& goes_on) const {
+  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& goes_on) const {
     const Duration give_up = device.stopping_since + longest_stop_;
     lock.unlock();
     while (goes_on() && boot_time() < give_up) nap(between_looks);
@@ -294,7 +294,7 @@ class Vigil {
   /// Commands wait for their device's fail-safe until it has been owed for this long. Those of other devices
   /// may stand behind them, and must still be on time.
   Duration longest_stop_ = std::chrono::seconds{1};
-  InheritingMutex mutex_;
+  std::mutex mutex_;
   std::deque<Device> devices_;
   std::size_t devices_stopping_ = 0;
   bool closing_ = false;

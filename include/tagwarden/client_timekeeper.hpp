@@ -36,7 +36,6 @@ class InheritingMutex {
     ::pthread_mutex_init(&mutex_, &settings);
   }
   void lock() { ::pthread_mutex_lock(&mutex_); }
-  bool try_lock() { return ::pthread_mutex_trylock(&mutex_) == 0; }
   void unlock() { ::pthread_mutex_unlock(&mutex_); }
 
  private:
