@@ -7,6 +7,7 @@
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
 #include "shard/retain/room.hpp"
+#include "simulation/allowances.hpp"
 #include "simulation/fleet.hpp"
 #include "storage/sim/sim_runner.hpp"
 #include "tagwarden/describe.hpp"
@@ -107,6 +108,9 @@ Scenario make_scenario(std::uint64_t seed) {
 
   std::vector<NodeSpec> named(nodes);
   for (NodeId node = 0; node < nodes; ++node) named[node].name = fmt::format("node{}", node);
+  const auto is_pinned_last = [&](const FederateDecl& federate) { return federate.pin == nodes - 1; };
+  if (seed % 5 == 2 && nodes >= 3 && std::ranges::none_of(federation.federates, is_pinned_last))
+    named.back().leads = false;
   const Cluster cluster{.nodes = std::move(named),
                         .copies = has_spares ? 3 : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
@@ -131,6 +135,7 @@ Scenario make_scenario(std::uint64_t seed) {
   if (reserve != 0) scenario.disk_capacity = reserve + 4 * room_bytes;
   if (cramped) scenario.fence_lead = dice.pick({200ms, 1000ms});
   if (seed % 4 == 3) pass_some_off_as_python(scenario);
+  add_allowances(scenario, seed);
   return scenario;
 }
 

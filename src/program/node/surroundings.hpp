@@ -2,7 +2,7 @@
 
 #include "base/code_store.hpp"
 #include "containment/containment.hpp"
-#include "folder/data_folder.hpp"
+#include "folder/boot_marks.hpp"
 #include "model/legend.hpp"
 #include "net/transport.hpp"
 #include "node/black_box.hpp"
@@ -28,6 +28,7 @@ class Overseer {
   virtual void superseded(bool by_earlier) = 0;
   virtual void nodes_decided(const NodeList& list) = 0;
   virtual void names_decided(std::vector<TypeFacts> claims) = 0;
+  virtual void subscribers_edited(std::vector<history::SubscriberEdit> edits) = 0;
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
@@ -54,6 +55,7 @@ struct Surroundings {
   Holdings& holdings;
   BlackBox& black_box;
   const SnapshotWatch& snapshots;
+  folder::BootMarks* boot_marks;  // Null if the host can keep none.
 };
 
 }  // namespace tw::node

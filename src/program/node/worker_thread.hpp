@@ -10,6 +10,7 @@
 #include "node/shortages.hpp"
 #include "node/stored_copies.hpp"
 #include "node/witness.hpp"
+#include "os/crowding.hpp"
 #include "os/governed_priority.hpp"
 #include "shard/worker/worker.hpp"
 
@@ -36,6 +37,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   /// The station has another map, by which this worker may be given those shards too.
   void follow_nodes(std::vector<const ShardSpec*> spares);
   void set_drained(bool drained);
+  void vouch(ShardId shard);
   /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
   std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
 
@@ -98,6 +100,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   bool wants_priority_ = false;
   bool has_asked_for_priority_ = false;
   os::GovernedPriority priority_;
+  os::Crowding crowding_;
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;

@@ -20,6 +20,8 @@ constexpr Duration length_per_tag = 125us;
 constexpr Duration short_cycle = 1ms;
 /// A tick's parcels come one by one, and each would make an entry.
 constexpr Duration gathering_per_link = 250us;
+/// A shard earns one entry off the grid in each slot, and can save up this many.
+constexpr int most_saved_haste = 32;
 
 /// Each of its rounds would wait for a cycle.
 bool shares_a_loop(const ShardSpec& spec) {
@@ -79,19 +81,43 @@ void Cycle::begin(Duration now, Time local) {
   to_grid_ = longest_ - std::max(local, Time{}) % longest_;
 }
 
-void Cycle::end(int tags) {
+void Cycle::end(int tags, bool is_behind) {
   phase_ = Phase::ended;
+  is_behind_ = is_behind;
   tags_ = tags;
 }
 
-Duration Cycle::seal_at(order::LatestStarts starts, Index uncommitted) const {
-  const Duration cycle_ends = phase_ == Phase::ended ? began_
-                              : is_running()         ? began_ + longest_
-                                                     : next_at(uncommitted);
+Duration Cycle::ends_at(Index uncommitted) const {
+  return phase_ == Phase::ended ? began_ : is_running() ? began_ + longest_ : next_at(uncommitted);
+}
+
+Duration Cycle::on_grid_at(const Demand& demand) const {
+  const Duration ends = ends_at(demand.uncommitted);
+  return demand.client_waits || ticks_ == Ticks::few ? ends : std::max(ends, next_slot_);
+}
+
+Duration Cycle::wanted_at(const Demand& demand) const {
+  const auto [of_all, of_exports] = demand.starts;
   // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
-  const Duration slack_ends =
-      before(std::min(starts.of_all, before(starts.of_exports, state_.spec.hop)), short_cycle);
-  return std::max(std::min(cycle_ends, slack_ends), sealed_at_ + std::min(length(uncommitted), short_cycle));
+  const Duration slack_ends = before(std::min(of_all, before(of_exports, state_.spec.hop)), short_cycle);
+  const Duration due = std::max(std::min(ends_at(demand.uncommitted), slack_ends),
+                                sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
+  // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
+  // no slack to spare for work that has more of them ahead.
+  const bool is_pressing = demand.client_waits || (demand.is_slow && of_exports != forever);
+  return is_pressing ? due : std::max(due, may_wait_until(of_all));
+}
+
+Duration Cycle::seal_at(const Demand& demand) const {
+  return std::max(wanted_at(demand), std::min(on_grid_at(demand), is_behind_ ? forever : haste_from_));
+}
+
+void Cycle::charge(const Demand& demand, Duration now) {
+  if (now < on_grid_at(demand)) {
+    haste_from_ = std::max(haste_from_, now - most_saved_haste * longest_) + longest_;
+  } else if (!is_running()) {
+    next_slot_ = began_ + to_grid_;
+  }
 }
 
 Duration Cycle::may_wait_until(Duration latest_start) const {

@@ -57,6 +57,8 @@ class Worker {
   Duration poll();
   /// Whether it leads shards with seats, and none of them begins a cycle much before that monotonic time.
   [[nodiscard]] bool has_no_cycle_before(Duration time) const;
+  /// See Consensus::set_crowded.
+  void set_crowded(bool crowded) { is_crowded_ = crowded; }
 
   /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
@@ -72,6 +74,8 @@ class Worker {
   [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
   /// While it is drained, it leads only what no other copy can.
   void set_drained(bool drained);
+  /// See replication::Consensus::vouch. It may have no copy of that shard.
+  void vouch(ShardId shard);
 
   /// Begins an orderly exit: leadership moves to other copies where it can.
   void retire();
@@ -103,6 +107,7 @@ class Worker {
   SpareTime spare_time_;
   LesserShare copies_share_;
   bool far_off_ = false;
+  bool is_crowded_ = false;
   BeaconNetwork network_;
   RelayTree relays_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
   StopLine stop_line_{relays_};
