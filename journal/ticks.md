@@ -44,15 +44,33 @@ Each row has a million ticks. The allowance for repairs was then one in 16, and 
 The floor is 2.0, or less where two commands share a turn. With repeats, a vehicle sends 430 bytes in a tick and gets 115, and each datagram has 36 more for its tunnel, number, call and tag.
 **Five nines need commands to leave within about 21 ms of their tags.** Later ones have time for two tries or one, and the allowance cannot buy them all a third.
 
+## In the port
+
+With 750 vehicles on four nodes and 16 busy cores, in calm, by `perf`. The unit is µs for a tick.
+
+| | All | The kernel's sending and receiving | The cipher |
+|---|---|---|---|
+| The vehicle's thread | 44.5 | 14.1 | 1.3 |
+| The edge | 19.6 | 11.0 | 0.8 |
+
+On loopback the sender also pays for delivery, about 8 µs a datagram. No function of the line takes over 0.2 µs. So the line is near its floor, which is the kernel's, and fewer datagrams are all that would lower that.
+Ticks as large as the path allows would spare a surging vehicle a sixth of its datagrams, but only on loopback or with jumbo frames. That was not built.
+
+**Fail-safe stops with every command on time.** Such runs had 2 to 15 stops in 800,000 ticks. A trace showed commands that came 36 to 39 ms after their tags, in one datagram with the next, so after a loss.
+A vehicle takes the worst that its clock may be, which added 4.5 ms (2.8 to 6.7), and so they were stale. The radio accounts for 2 ms of that doubt, and turns and shared pings for the rest.
+So a command really has 35.5 ms. A sample of the node's time in the tick would give about 2 ms back.
+
 ## What went wrong
 
 - The first version left 55 readings in a million late, and the node sent 10% more than it should. There were two causes.
   - The courier's way of finding a beat, which I had kept, did not let a late packet put the next question off. Once a repair rode with the next tick, every later tick was asked for, until the allowance was empty. The beat now comes from the sender's stamps, and each tick starts the wait afresh.
   - A question that arrived just after the next tick had left did nothing, since the lost piece had just been repeated. Now any sign that the first try has failed brings a piece up to three tries. That also took late commands at 15 to 28 ms from 600 to 140 in a million, together with twice the guesses.
 - With reordering a tick took 2.37 datagrams. I blamed repairs that were free because a later tick had overtaken them, and made those wait for a round trip. The figure did not move: it was simply the sum of the allowances. Halving that for repairs caps it at 2.29.
-- libFuzzer found within a minute that an end which acknowledged half a piece made the other read outside its buffer. No honest end does that, so the random tests could not. Seeded mutations had not been run yet.
+- A line counted as answered while later bytes got through and its first did not, as when a path begins to drop large packets. It would not have turned to TCP. I found that by reading.
+- libFuzzer found within a minute that an end which acknowledged half a piece made the other read outside its buffer. No honest end does that, so the random tests could not. It then ran 1.5 million inputs under the sanitizers, and found nothing more.
 
 ## What was deleted
 
-The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Ten tests of those went with them, and `line_test` has such cases for lines.
+The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Ten tests of those went with them. `line_test` is stricter on packets, at 2.1 and 2.31 for a tick against 2.3 to 3.5, and **looser on repair**.
+In its random runs a reading is late after 20 ms and not 15. A command that is lost while the guesses are used up must bear two losses with 20 ms left, and not three with 14. That is the price of the allowance.
 A client without a line has each loss repaired as soon as may be, which takes more packets.
