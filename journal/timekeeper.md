@@ -12,12 +12,13 @@ Each watchdog had two threads and a timer of its own: one thread kept the time, 
 
 | Option | Outcome |
 |---|---|
-| One thread keeps the time, and one pool calls every watchdog's fail-safes | It saves the most threads. But a fail-safe that blocks would hold another vehicle's up for 5 ms, and `on_start` could not set a watchdog's own threads up. Not built. |
 | The thread of commands keeps the time | A program that hangs would not be stopped. Not built. |
-| **One thread keeps the time, and each watchdog keeps its caller** | Chosen. A sleeping thread costs only memory. |
+| One thread keeps the time, and each watchdog keeps its caller | Built first, in "Keep the time for all of a process's watchdogs on one thread". Calm was cheap. But each lapse still woke a thread whose memory was cold, and in overload the vehicles' other threads took 20 to 30 µs for a tick, with hundreds waiting to run. |
+| One pool calls every watchdog's fail-safes | A fail-safe that blocks would hold up an unrelated one for 5 ms, and `on_start` could not set a watchdog's own threads up. Not built. |
+| **One thread keeps the time, and the roamers of one `ClientThread` share a crew** | Chosen. Those lapse together, and their program has chosen to share a thread. A roamer whose stop is a `command` keeps its own crew, since that takes long. |
 
 The timekeeper scans an array of due times. A command stores its watchdog's next time there, and wakes the thread only if that is earlier than it means to wake, as after a lapse.
-In calm it wakes once in about 30 ms for the whole process.
+In calm it wakes once in about 30 ms for the whole process. With over 32 alarms it rests for 0.5 ms after any has rung, so a late fleet wakes it 2,000 times a second at most.
 
 Sharing it must not let one watchdog delay another:
 
@@ -26,5 +27,7 @@ Sharing it must not let one watchdog delay another:
 - It runs none of the user's code, not even `on_start`. It takes the highest priority of any caller, and the processors of all.
 
 `must_wait` tells a roamer that a command would sleep. The roamer then keeps the command, and judges its age at a later turn.
+
+I gave each watchdog's own lock priority inheritance too. Such a lock is handed to its next waiter, so on a loaded host each call cost a switch of threads. A test with 5,000 devices went from 0.3 s to over 25 s, and the lock is an ordinary one again.
 
 One test counted two calls of `on_start` to know that the timers were being looked at. It now has a device lapse at once instead.
