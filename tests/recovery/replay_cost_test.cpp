@@ -107,6 +107,39 @@ struct Plodder : Federate {
   }
 };
 
+struct CountedTicker : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 10ms}};
+
+  static inline int runs = 0;
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& /*state*/) { ++runs; });
+  }
+};
+
+TEST(ReplayOnACrowdedHost, DoesNotBeginAtEachSilenceOfTheLeader) {
+  sim::Cluster cluster{R"(federate.ticker.type = "CountedTicker"
+                          budget.soon = { federates = "ticker", within = "40ms" })",
+                       catalog_of<CountedTicker>(), 3, 3};
+  cluster.start_all();
+  cluster.run_until(3s);
+  const ShardId shard = cluster.find("ticker").shard;
+  const NodeId leader = cluster.leader_of(shard).value();
+  for (const NodeId node : {0, 1, 2})
+    cluster.host(node).post_to_all([](shard::Worker& worker) { worker.set_crowded(true); });
+  cluster.run_for(100ms);
+  CountedTicker::runs = 0;
+  for (int silence = 0; silence < 5; ++silence) {
+    cluster.host(leader).pause();
+    cluster.run_for(100ms);
+    cluster.host(leader).resume();
+    cluster.run_for(300ms);
+  }
+  EXPECT_EQ(cluster.leader_of(shard), leader);
+  EXPECT_LE(CountedTicker::runs, 2 * 201);  // The leader and its heir.
+}
+
 TEST(ReplayOfSlowReactions, YieldsItsThreadWellWithinAHeartbeat) {
   sim::Cluster cluster{R"(federate.plodder = { type = "Plodder", maxwait = "10ms" })", catalog_of<Plodder>(),
                        3, 3};

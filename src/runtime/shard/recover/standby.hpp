@@ -27,8 +27,11 @@ class Standby {
   void on_leader_suspected(Duration now);
   /// Whether this thread leads a shard that is far behind.
   void set_hurried(bool hurried) { hurried_ = hurried; }
+  /// A crowded copy bears with a silent leader, and a replay for each silence would only crowd it more.
+  void set_crowded(bool crowded) { is_crowded_ = crowded; }
   [[nodiscard]] Duration suspects_leader_at() const {
-    return std::min(heard_leader_at_, unserved_since_) + 2 * spec_.heartbeat() + heir_wait_;
+    return is_crowded_ ? forever
+                       : std::min(heard_leader_at_, unserved_since_) + 2 * spec_.heartbeat() + heir_wait_;
   }
 
   /// Replays a little if there is cause, and tells the consensus how ready this copy is. Returns whether
@@ -54,6 +57,7 @@ class Standby {
   Duration unserved_since_ = forever;
   Duration ready_until_ = Duration::min();
   bool hurried_ = false;
+  bool is_crowded_ = false;
   bool keeps_warm_ = false;
   Duration rests_until_ = Duration::min();  // It does not replay as the heir.
   Duration next_portion_at_ = Duration::min();
