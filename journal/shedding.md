@@ -66,3 +66,7 @@ The holders were not traced. But each of those locks is shared with threads of n
 ## A silent seat
 
 Nobody waits for a seat that has been silent for 100 ms, so its zone timed it out at every tag of every other vehicle. A range of tags shared a timeout only once they were a whole maxwait old. Now all that are due share one.
+
+## Replays that lateness began
+
+After 28 ms of silence both followers began to replay from the last snapshots, in case an election followed, and dropped that 200 ms later. So each stall of a leader cost its third copy up to a second of log. A crowded copy now begins none, since it would not stand anyway. This was found by reading, and not timed by itself.
