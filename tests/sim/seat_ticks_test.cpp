@@ -40,6 +40,7 @@ class SeatTicks : public testing::Test, public LogProbe {
     shard::ClientId call = 0;
     Seat seat;
     std::uint64_t saved = 0;
+    std::uint64_t saved_at_opening = 0;  // By the receipts that came before that answer.
     std::vector<Time> commands;
     protocol::Cursor cursor;
     std::string refusal;
@@ -63,6 +64,7 @@ class SeatTicks : public testing::Test, public LogProbe {
       if (!reply) return;
       if (const auto* taken = std::get_if<protocol::SeatTaken>(&*reply)) holder.seat = taken->seat.value();
       if (const auto* saved = std::get_if<protocol::Saved>(&*reply)) holder.saved = saved->through;
+      if (std::holds_alternative<protocol::SessionOpened>(*reply)) holder.saved_at_opening = holder.saved;
       if (const auto* refused = std::get_if<protocol::Refused>(&*reply)) holder.refusal = refused->reason;
       if (const auto* all = std::get_if<protocol::Messages>(&*reply)) {
         for (const protocol::Message& each : all->messages) holder.commands.push_back(each.tag.time);
@@ -123,6 +125,18 @@ TEST_F(SeatTicks, ReadingsGetTheirReceiptsWithoutEntriesOfTheirOwn) {
             for_ticks + 10);
   zone_.run_for(30ms);
   EXPECT_EQ(holder.saved, 500);
+}
+
+TEST_F(SeatTicks, AReceiptThatSharesAnEntryWithOthersDoesNotOvertakeAnAnswer) {
+  const Holder& steady = sign_on();
+  Holder& returning = sign_on();
+  send_pose(steady, 1, steady.seat.since.time);
+  call(returning);
+  zone_.request(returning.call, protocol::OpenSession{"AGV-2"});
+  send_pose(returning, 1, returning.seat.since.time);
+  zone_.run_for(30ms);
+  EXPECT_EQ(returning.saved, 1);
+  EXPECT_EQ(returning.saved_at_opening, 0);
 }
 
 TEST_F(SeatTicks, ReadingsOfAnotherTenureOrOfNoShapeAreRefused) {

@@ -154,7 +154,10 @@ void Rider::on_reply(const protocol::Reply& reply) {
         note_saved(opened.saved);
         sent_ = std::max(sent_, saved_);
       },
-      [&](const protocol::Saved& saved) { note_saved(saved.through); },
+      [&](const protocol::Saved& saved) {
+        if (!is_open_) world_.outcome.fail("seats", "{} had a receipt before its session was open", name_);
+        note_saved(saved.through);
+      },
       [&](const protocol::SeatTaken& taken) {
         if (taken.seat) return sit(*taken.seat);
         world_.count("fleet: pools found full");
