@@ -45,13 +45,17 @@ class CommitGate {
   [[nodiscard]] Time waiting_since() const;
 
   /// Runs `action` once everything logged so far is committed. If this leader is deposed first, never.
-  void after_commit(std::function<void()> action) { actions_.push_back(std::move(action)); }
+  void after_commit(std::function<void()> action) {
+    actions_.push_back(std::move(action));
+    ++turnovers_;
+  }
   /// The same for one that nobody waits for, which `has_actions` leaves out.
   void after_unawaited_commit(std::function<void()> action) {
     after_commit(std::move(action));
     ++unawaited_actions_;
   }
-  /// How often the open batch has been sealed or dropped, even while it was empty.
+  /// It grows by one with each action, and each batch that is sealed or dropped. While it stands, the last
+  /// action can be given more to do, and nothing leaves out of turn.
   [[nodiscard]] std::uint64_t turnovers() const { return turnovers_; }
 
   /// Later batches point to this round, which is committed.

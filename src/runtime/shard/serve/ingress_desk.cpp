@@ -409,10 +409,10 @@ void IngressDesk::confirm_after_commit(ClientId client, const protocol::Saved& s
 }
 
 void IngressDesk::confirm_readings(ClientId client, std::uint64_t through) {
-  const std::uint64_t turnover = parts_.gate.turnovers();
-  if (receipts_.empty() || receipts_.back().turnover != turnover)
-    parts_.after_unawaited_commit([this, turnover] { send_receipts(turnover); });
-  receipts_.push_back({client, through, turnover});
+  if (receipts_.empty() || receipts_.back().turnover != parts_.gate.turnovers())
+    parts_.after_unawaited_commit(
+        [this, turnover = parts_.gate.turnovers() + 1] { send_receipts(turnover); });
+  receipts_.push_back({client, through, parts_.gate.turnovers()});
 }
 
 void IngressDesk::send_receipts(std::uint64_t turnover) {
