@@ -77,6 +77,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The edge](edge.md) | How do thousands of clients on bad radios keep their deadlines, and cost a shard little? |
 | [A vehicle's cost](vehicle-cost.md) | How few packets and how little processor time can a vehicle take, and how does a fleet connect at once? |
 | [A vehicle's turn](vehicle-turns.md) | Why is a vehicle's tick so dear, why does lateness add packets, and what does a takeover cost a vehicle? |
+| [The node's side of a tick](dense-edge.md) | What do the edge and a worker spend on a vehicle, and what keeps a fleet from coming back? |
 | [Room for more vehicles](field-capacity.md) | What does a wake-up cost, which thread fills first, and what does a surge do to other zones? |
 | [Spurious fail-safe stops](spurious-stops.md) | Why did vehicles stop in calm runs, and how soon is a fleet served after an outage? |
 | [Security](security.md) | Who may call, and what does TLS or a flood cost? |
@@ -513,6 +514,7 @@ None of these is in the tree.
 | Work waits until only a takeover's planned time is left | 2725b94b | a37c4502 | [It added 4 ms to the worst lag in a takeover](cost-of-a-commit.md#fewer-commits) |
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | A strict grid for entries | 9c7d953d | 095aa5c8 | [It spent a takeover's slack for 1 to 4% of the cores](grid.md#the-options) |
+| Taking readings in only when a worker's own sleep ends | 0b70a35b | d2efc241 | [It saved 5% of a worker that had time to spare](dense-edge.md#options) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |
 - [Checking releases: an oracle that knows only what `apply` said](checking-releases.md)

@@ -1,7 +1,7 @@
 # The node's side of a vehicle's tick
 
 **The problem.** A vehicle's tick cost the edge 32 µs and the workers 46, and 3,000 vehicles leave the nodes 40 for everything. A model on the real tunnel had the edge at 10 to 13, and a bare probe at 8.
-In a trial with switches, not waking the worker for each batch gained 9. [The tick's datagram](README.md) is the other half of this design.
+In a trial with switches, not waking the worker for each batch gained 9. [The tick's datagram](ticks.md) is the other half of this design.
 
 **Method.** Processor time of each kind of thread, from `/proc`, divided by the ticks owed, in the seconds after the surge. `perf` gave the shares. Every run had 16 cores of a host on which compilers ran at idle priority, so costs are higher than on a quiet one and differ by a tenth or more between runs. Each figure is of one run.
 
@@ -47,7 +47,12 @@ Now the first to pass an entry keeps an excerpt with every seat's commands, and 
 
 **Wrong guess.** With 1,500 vehicles on 16 cores, commands were up to 23 s old and subscriptions took 40% of the workers' own time, so we took this for the cause. With the excerpts the scans left the profile, and commands were as old as before.
 Part of that profile had slid into the stop, when every feed is out of step, because `perf` itself got no core. A count in the leader then showed the feeds in step. It was the vehicles that had not come back: 171 feeds before a third takeover, and 1 to 3 for the next 5 s.
-That host is full of real-time threads, so handshakes, at normal priority, probably starve. That was not proved.
+We blamed starved handshakes next, and then threads that had been dropped to normal priority, which a count of their policies did not bear out. The likeliest cause is the next section's. That load has still not been seen to recover.
+
+## A receipt that overtook an answer
+
+The first readings of an entry made the one action that sends all its receipts. So the receipt of a vehicle that opened its session later in that entry left before the answer to the opening, and the vehicle took the answer's lower count for lost data. A takeover then cost most vehicles their seats.
+The simulator's holders accepted either order, and passed on every seed. Now any other action begins a new group of receipts, and the simulator checks the order: 2 of 61 seeds failed without that.
 
 ## A fleet that calls at once
 
@@ -56,7 +61,9 @@ Vehicles that gave up then counted as failures of their address, which on one ho
 
 Now a client's first bytes put it in a queue, of which a round answers four, and one that has hung up meanwhile costs nothing. Nodes and operators say who they are by ALPN, and are answered at once. The warnings that a peer cannot be reached fell from 18 to none.
 
-V3_RESULT
+**That did not bring the fleet back sooner, and the target of 3 s is missed.** With 600 vehicles the last lapse ended 3.9 s after the restart before the change, and 6.2 s after it. In three later runs, of 600 and 750 vehicles on a far busier host, it had not ended after 9 s.
+In those, the 16 cores were full, and there were 8 to 15 takeovers. A vehicle made 15 to 22 handshakes where it needs three, at about 2 ms of its real-time thread each, and silent seats made millions of timeouts.
+Two leads are in the client. A search that has had no answer for a second also dials every spare. And a tunnel that was merely idle counts that time as dead air, so it is replaced after 150 ms without an answer.
 
 A provider with only the decoders that our certificates need was tried in a probe, since OpenSSL 3.0 walks all of them for each certificate. A handshake took 0.57 to 0.70 ms at each end without it, and 0.59 to 0.64 with it, so it was dropped.
 
@@ -68,5 +75,5 @@ That holds up no rolling restart and ends no trial, since in a large fleet some 
 ## Checks
 
 In the simulator every other holder of a seat is a roamer with a real line, whose radio loses up to 30%, doubles, reorders and dies in either direction. The node learns of a hang-up up to 40 ms late, and takes what is still in the air.
-New checks hold every holder to each command once and in order across its calls, and to no receipt or command before a majority has the entry. SEEDS
+New checks hold every holder to each command once and in order across its calls, and to no receipt or command before a majority has the entry. Of 4,100 seeds before the last fix, one failed, for a version of the settings that was taken twice.
 The edge's own thread is not in the simulator. The tests of clients and the outside check of roamers cover it.
