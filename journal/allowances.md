@@ -53,6 +53,16 @@ A trial set `skip` by hand on the same timers, with every node of four killed fo
 | Catching up | 2,399,223 | 4,400 ms | 5.36 |
 | Skipping | 1,346,726 | 302 ms | 4.03 |
 
+With the default built, on a host with a load over 200, once each:
+
+| `outage4` | Missed | p99.9 of the rest |
+|---|---|---|
+| Every timer says `skip = false` | 2,292,238 | 3,900 ms |
+| Only the lidars and radars say so | 1,521,356 | 60 ms |
+| The default | 1,284,145 | 54 ms |
+
+The port takes the middle row. Its sensors are timers that stand for real ones, and by skipping they made a test's 500 readings 386. That would spare the port part of its load, after an outage and in an overload too.
+
 Skipped ticks count as missed, and the 3 s alone are 900,000. `pose` also feeds billing, so it still catches up.
 A timer that has caught up so far goes on doing so. Otherwise an unchanged file would no longer fit its stored plan, and every upgrade would take a change.
 
