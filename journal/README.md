@@ -73,6 +73,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 | The network | The question |
 |---|---|
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
+| [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
+| [The cipher](cipher.md) | Which library seals a small packet soonest? |
+| [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
 | [Live lanes](live-lanes.md) | Why did a slower path put a live log 400 ms behind? |
 | [The edge](edge.md) | How do thousands of clients on bad radios keep their deadlines, and cost a shard little? |
 | [A vehicle's cost](vehicle-cost.md) | How few packets and how little processor time can a vehicle take, and how does a fleet connect at once? |

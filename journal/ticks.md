@@ -27,22 +27,37 @@ Their sum is a time on the reader's own clock, and all that was sent 2.5 ms befo
 ## Figures
 
 These are from `line_test`'s simulated radio: 2 to 3 ms each way, a turn each millisecond at both ends, and the field port's sizes. A reading is late after 20 ms, and a command 40 ms after its tag.
-Each row has a million ticks. The allowance for repairs was then one in 16, and is now one in 32.
+Each row has a million ticks.
 
 | Loss | Commands leave after | Datagrams for a tick | Late readings | Late commands |
 |---|---|---|---|---|
 | 0 | 6 to 11 ms | 2.00 | 0 | 0 |
 | 1% | 6 to 11 ms | 2.04 | 1 | 0 |
 | 1% | 6 to 21 ms | 2.01 | 3 | 0 |
-| 1% | 15 to 28 ms | 2.17 | 1 | 140 |
-| 1% | 28 to 34 ms | 2.20 | 0 | 8,123 |
+| 1% | 15 to 28 ms | 2.17 | 1 | 141 |
+| 1% | 28 to 34 ms | 2.20 | 0 | 8,126 |
 | 1% | 30 to 80 ms | 1.71 | 2 | Nearly all |
-| 5% | 6 to 21 ms | 2.15 | 125 | 37 |
-| 30% | 6 to 21 ms | 2.26 | 77,968 | 31,578 |
+| 5% | 6 to 21 ms | 2.08 | 702 | 58 |
+| 30% | 6 to 21 ms | 2.17 | 89,279 | 37,965 |
 | 1%, in a surge of three times the readings and scans of 2 KB | 6 to 21 ms | 4.76 | 0 of 3 million | 1 |
 
 The floor is 2.0, or less where two commands share a turn. With repeats, a vehicle sends 430 bytes in a tick and gets 115, and each datagram has 36 more for its tunnel, number, call and tag.
 **Five nines need commands to leave within about 21 ms of their tags.** Later ones have time for two tries or one, and the allowance cannot buy them all a third.
+
+What each part gains by itself, at 1% loss and 6 to 21 ms:
+
+| Without | Datagrams | Late readings | Late commands |
+|---|---|---|---|
+| Nothing | 2.01 | 3 | 0 |
+| The node's questions | 1.99 | 22 | 0 |
+| Last chances | 1.97 | 0 | 27 |
+| Repair of what a tick shows to be lost | 1.99 | 100 | 1 |
+| Repeats in each tick | 2.07 | 4 | 0 |
+
+I had taken the repeats for the main part. At 1% they only spare the allowance. They matter at 4%, and in any weather that empties it, where four tests fail without them.
+
+With no limit to the allowance, commands that leave after 15 to 28 ms would take 2.58 datagrams and 1 would be late. At 28 to 34 ms it is 4.03, and 2. That is the loop that the limit cuts.
+Twice the allowance for repairs left 125 readings late at 5% loss, and not 702, but let a tick take 2.37 datagrams.
 
 ## In the port
 
