@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <numeric>
 
 #include "courier/tunnel.hpp"
 
