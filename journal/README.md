@@ -29,6 +29,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Vacant places](vacancy.md) | How can a second node restart while one is dead, if any disk may be old? |
 | [The boot mark](boot-mark.md) | How does a copy that has crashed show that its disk is current? |
 | [Members in the log](members-in-the-log.md) | What must joint consensus do about old and empty disks? |
+| [Five copies](five-copies.md) | What do five fixed copies take, and why are they not in yet? |
 | [Moving copies](moving.md) | Where does a lost node's copy go, and how is it found there? |
 | [The list of nodes](node-list.md) | How is a node added or retired without a new plan? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
@@ -411,6 +412,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Two folders from one trial made the sound disk give up its log](bug-twin-backups-erase-sound-log.md)
 - [Removing a connection dropped what its sender still owed](bug-unwiring-drops-a-senders-backlog.md)
 - [`up` founded an empty federation in the folder of a restore that was cut short](bug-up-after-a-cut-restore.md)
+- [An evicted copy kept undoing its eviction](bug-evicted-copy-undoes-its-eviction.md)
 - [The disk of a vacant place halted a sound copy](bug-vacant-disk-halts-a-copy.md)
 - [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
 - [A timeout of `forever` overflowed in a call to a leader](bug-endless-timeout-overflows.md)

@@ -225,7 +225,7 @@ TEST_F(VerdictTest, NoVouchIsAdvisedForACopyThatNeedsBothOthers) {
   status(0, 0) = {.role = "candidate"};
   status(0, 1) = {.role = "recovering", .needs_all_copies = true};
   EXPECT_THAT(verdict().troubles.at(1).advice,
-              testing::AllOf(HasSubstr("--name n2 --replace"), testing::Not(HasSubstr("--vouch"))));
+              testing::AllOf(HasSubstr("--name n2 --replace"), testing::Not(HasSubstr("recover"))));
 }
 
 TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkOnce) {
@@ -235,7 +235,7 @@ TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkO
   const Verdict found = verdict();
   EXPECT_EQ(found.troubles.at(0).text, "n2 is UNREACHABLE: Connection refused");
   EXPECT_EQ(found.troubles.at(1).text, "shard 0 has NO LEADER");
-  EXPECT_THAT(found.troubles.at(1).advice, HasSubstr("--vouch"));
+  EXPECT_THAT(found.troubles.at(1).advice, HasSubstr("`tagwarden recover --without n2`"));
   EXPECT_EQ(found.budgets.at(0).owed, 500U);
   EXPECT_THAT(found.troubled_shards(), ElementsAre(0, 1));
 }
