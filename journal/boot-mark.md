@@ -45,8 +45,9 @@ A copy that skips ahead as it fetches lacks entries for a while. It used to stop
 ## Evidence
 
 `replication.pml` with `MARKS` holds in 8.5 million states, and fails if the mark lacks the position or the ballot, is written late, or is rewritten from a disk that does not bear it out. The consensus's random test has hosts that stay up through crashes, with old, empty and tried disks under their marks, and ends by killing one copy and crashing the others. The simulator keeps marks through kills, loses them with the power, and gives a fifth of its clusters a third site.
+Each of 14 faults that we planted in the C++ of the mark and the third site fails a scripted test. One needed a new test for that.
 `SecondFailure.*` runs the rows on real processes while a client charges, and checks the ledger.
 
-Two process tests used a kill to stand for a power cut, and expected a wait. They now delete the marks too, and expect what they did.
+Three process tests used a kill to stand for a power cut, and expected a wait. They now lose the marks too, and expect what they did.
 
 A node that replaces its own process still hands down a digest of each log, which does the same job at once and needs no tmpfs. The mark could replace it.
