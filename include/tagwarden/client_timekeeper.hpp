@@ -157,27 +157,22 @@ class Timekeeper {
     const Duration now = boot_time();
     Duration earliest = forever;
     std::size_t place = 0;
-    gathers_ = false;
     for (const std::atomic<Duration>& time : times_) {
       if (time.load() <= now) {
         (*rings_[place])();
-        gathers_ = times_.size() > few_alarms;
+        if (times_.size() > few_alarms) rests_until_ = now + gathering;
       }
       earliest = std::min(earliest, time.load());
       ++place;
     }
     wakes_at_ = earliest;
-    return earliest;
+    return std::max(earliest, rests_until_);
   }
 
   void run() {
     ::pthread_setname_np(::pthread_self(), "timekeeper");
     while (!closing_) {
       const Duration time = ring_those_due();
-      if (gathers_) {
-        std::this_thread::sleep_for(gathering);
-        continue;
-      }
       const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
       const itimerspec setting{.it_interval = {}, .it_value = {seconds.count(), (time - seconds).count()}};
       ::timerfd_settime(timer_.number, TFD_TIMER_ABSTIME, &setting, nullptr);
@@ -195,7 +190,7 @@ class Timekeeper {
   InheritingMutex mutex_;
   std::deque<std::atomic<Duration>> times_;
   std::vector<const std::function<void()>*> rings_;  // Null where no alarm is.
-  bool gathers_ = false;
+  Duration rests_until_{};
   int priority_ = 0;
   cpu_set_t processors_{};
   std::thread thread_{&Timekeeper::run, this};
