@@ -31,12 +31,15 @@ It also missed one real bug, since it excused any trouble: after a takeover a re
 
 ## What held
 
-On builds of the new path before it was merged, 39 runs of one to three minutes had 1.7 million readings, of which 0.42 million were caught as tardy. They had 0.8 million fresh commands, 36,000 fail-safe stops and 11,000 tenures. No reading was doubled or misbilled, and no stale or foreign command was obeyed. Eight stops came over ten laps late, and none 500.
+On builds of the new path before it was merged, 39 runs of up to four minutes had about 1.7 million readings, of which 0.42 million were caught as tardy. They had 0.8 million fresh commands, 36,000 fail-safe stops and 11,000 tenures. No reading was doubled or misbilled, and no stale or foreign command was obeyed. Eight stops came over ten laps late, and none 500.
 
 | Also tried | Result |
 |---|---|
-| Restarts beside a dead node (`--rooms`), five runs with 75 faults | Nothing was lost, and every shard went on that should. Two of the runs ended uninformed, under a load of 130. |
-| Readers with gaps, four runs of a minute. They were killed, paused and kept away, while nodes died, allowances were edited, a reader was added live, and `apply --stop` ran. | Each of about 39,000 missed messages lay in a gap that was told, with a count that was high enough. The reader with `"stop"` missed none. The script was not kept. |
+| Restarts beside a dead node (`--rooms`), five runs with 75 faults | Nothing was lost, and every shard went on that should. Two runs failed only to become healthy, as did one of `--edits`. The load was 130 to 230, and in the one that was examined inputs were 24 ms to 2.6 s late. |
+| A third site, in one run with roamers and one with 20 of those restarts | No promise was broken. |
+| Five copies, on a build that has not been merged, in one run with 14 faults. Two nodes stayed dead, or one disk was old and another empty. | No promise was broken. Those faults are in the commit "Deal the faults that five copies survive, and allow a roamer no needless trouble". |
+| The two scripts in which failovers filled the disks | Both pass. The shard drained after 70 restarts. |
+| Readers with gaps, five runs of a minute. They were killed, paused and kept away, while nodes died, allowances were edited, a reader was added live, and `apply --stop` ran. | Each of about 52,000 missed messages lay in a gap that was told, with a count that was high enough. The reader with `"stop"` missed none. The script was not kept. |
 | A backup of 0.4.0 with a sink's backlog, and a pinned sink that missed both an `apply` and a start | Every bill was right. |
 
 ## Finds
@@ -62,6 +65,6 @@ The tests that had used a kill for a power cut now delete the boot marks too, an
 
 - More than nine vehicles, so nothing of overload, of a shared scan for hundreds of seats, or of many watchdogs on one timekeeper.
 - A vehicle with a wrong clock, `expire_after`, a fail-safe's `command`, and new code under roamers.
-- Five copies. `--rooms --copies 5` has faults for them, which have never run.
-- A third site with `leads = false`, a sink with a gap, real power cuts and separate machines.
+- The check of roamers under a sanitizer. It runs only in the ordinary build.
+- A sink with a gap, real power cuts and separate machines.
 - A restarted roamer's seat counts for up to 100 ms before its readings are taken, and those are not counted as dropped. The check allows that, since the manual says that a new seat promises silence.

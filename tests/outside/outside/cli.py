@@ -40,7 +40,7 @@ def recorder_of(target: Target, folder: Path, load: Load) -> Recorder | FleetRec
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
-              dealer: type[Faults], only: list[str], load: Load) -> Path:
+              dealer: type[Faults], only: list[str], load: Load, third_site: bool = False) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
     federation = FLEET if load.fleet else FEDERATION
@@ -48,6 +48,8 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
         raise Stuck("--edits, --long-faults and --roamers go with neither --more-faults nor --fleet")
+    if copies < 3 and dealer is RoomFaults:
+        raise Stuck("--rooms needs three copies")
     if load.roamers:
         federation = work / ROAM.name
         write_federation(ROAM, federation, load)
@@ -55,7 +57,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         federation = work / FEDERATION.name
         federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
                                      FEDERATION.read_text()))
-    nodes = Nodes(program, federation, work / "data", folder, count, copies)
+    nodes = Nodes(program, federation, work / "data", folder, count, copies, third_site)
     faults = dealer(nodes, load.seed, load.patience_s, more_faults, only)
     if not only and dealer is not RoomFaults:
         seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
@@ -116,7 +118,7 @@ def local(options: argparse.Namespace) -> int:
         dealer = (RoomFaults if options.rooms else RoamFaults if options.roamers
                   else LongFaults if options.long_faults else Edits if options.edits else Faults)
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                           options.more_faults, dealer, options.only, load_of(options))
+                           options.more_faults, dealer, options.only, load_of(options), options.third_site)
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -158,7 +160,7 @@ def parser() -> argparse.ArgumentParser:
     steps = top.add_subparsers(required=True)
     step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 25), metavar="3..24")
-    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3, 5), help="under 3, no disk is lost")
+    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code on the hosts, a sender that stays away, a killed stop and decay")
@@ -168,6 +170,8 @@ def parser() -> argparse.ArgumentParser:
                       help="add those edits, nodes that are lost until their copies move, and long calms")
     step.add_argument("--rooms", action="store_true",
                       help="deal only restarts, power cuts and lost disks beside a node that stays dead")
+    step.add_argument("--third-site", action="store_true",
+                      help="put the nodes in two rooms, and give the last `leads = false`; it takes no pin")
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
     step.add_argument("--period-ms", type=int, default=10, choices=(10, 20, 40),
                       help="of their ticks; a deadline is four periods")

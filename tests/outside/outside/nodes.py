@@ -47,9 +47,14 @@ def first_pin(count: int) -> int:
     return count - PINS if count > NODES_WITHOUT_RELAYS else 0
 
 
+def two_rooms(count: int) -> list[str]:
+    """Each node's lines in the cluster file. The last only stores and votes."""
+    return [*(f'rack = "room{node % 2}"\n' for node in range(count - 1)), 'rack = "gate"\nleads = false\n']
+
+
 class Nodes:
     def __init__(self, program: Path, federation: Path, data: Path, record: Path, count: int,
-                 copies: int = 3) -> None:
+                 copies: int = 3, third_site: bool = False) -> None:
         self.federation, self.data, self.record, self.copies = federation, data, record, copies
         self.names = [f"host{number}" for number in range(count)]
         self.first_pin = first_pin(count)
@@ -64,9 +69,10 @@ class Nodes:
         record.mkdir(parents=True, exist_ok=True)
         self.files = HostFiles(data.with_name("hosts"), federation, program.parent.parent / "lib")
         self.starts = 0
+        sites = two_rooms(count) if third_site else [""] * count
         self.target.cluster.write_text(f"copies = {copies}\n" + "".join(
-            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
-            for name, port in zip(self.names, free_ports(count))))
+            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n{site}'
+            for name, port, site in zip(self.names, free_ports(count), sites)))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
         self.ticket = re.findall(TICKET, self.init(self.files.federation, "--start-in", f"{START_IN_S}s"))[0]
         origin_ns = int.from_bytes(bytes.fromhex(self.ticket)[ORIGIN_IN_TICKET], "little")
