@@ -1,12 +1,13 @@
 #include "storage/runner.hpp"
 
 #include <pthread.h>
+#include <semaphore.h>
 
 #include <array>
 #include <chrono>
-#include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -18,6 +19,32 @@ namespace {
 
 constexpr auto pause = std::chrono::milliseconds{50};
 constexpr std::array<const char*, lane_count> thread_names{"tw-log-sync", "tw-log-read", "tw-log-tidy"};
+
+/// Notifying a condition variable can wait for a thread that was woken earlier and has had no processor
+/// since. Ringing this never waits. A wait may end for no reason.
+class Bell {
+ public:
+  Bell() { ::sem_init(&rings_, 0, 0); }
+  ~Bell() { ::sem_destroy(&rings_); }
+  Bell(const Bell&) = delete;
+  Bell& operator=(const Bell&) = delete;
+
+  void ring() { ::sem_post(&rings_); }
+  void wait(std::unique_lock<std::mutex>& lock, std::optional<std::chrono::steady_clock::time_point> until) {
+    lock.unlock();
+    if (until) {
+      const std::chrono::nanoseconds time = until->time_since_epoch();
+      const timespec end{time / std::chrono::seconds{1}, (time % std::chrono::seconds{1}).count()};
+      ::sem_clockwait(&rings_, CLOCK_MONOTONIC, &end);
+    } else {
+      ::sem_wait(&rings_);
+    }
+    lock.lock();
+  }
+
+ private:
+  sem_t rings_{};
+};
 
 /// One job runs at a time, on any of the lane's threads. The thread that ran a job goes on to its wait and
 /// then to what follows that, so overlapping wakes no thread unless another job comes meanwhile.
@@ -51,7 +78,7 @@ class LaneThreads {
 
   void stop() {
     change([&] { stopping_ = true; });
-    changed_.notify_all();
+    for (std::size_t left = threads_.size(); left > 0; --left) changed_.ring();
     for (std::thread& thread : threads_) thread.join();
   }
 
@@ -82,7 +109,7 @@ class LaneThreads {
       make();
       if (runs_job_) return;  // That thread looks again when it is done.
     }
-    changed_.notify_one();
+    changed_.ring();
   }
 
   void serve() {
@@ -95,10 +122,8 @@ class LaneThreads {
         run_job(lock);
       } else if (stopping_) {
         return;
-      } else if (paused_.empty()) {
-        changed_.wait(lock);
       } else {
-        changed_.wait_until(lock, Clock::time_point{paused_.front().until});
+        changed_.wait(lock, paused_.empty() ? std::nullopt : std::optional{paused_.front().until});
       }
     }
   }
@@ -118,7 +143,7 @@ class LaneThreads {
     waits_.pop_front();
     const bool leaves_work = !jobs_.empty() || !waits_.empty();
     lock.unlock();
-    if (leaves_work) changed_.notify_one();
+    if (leaves_work) changed_.ring();
     std::exchange(next.wait, {})();
     lock.lock();
     --unfinished_waits_;
@@ -128,7 +153,7 @@ class LaneThreads {
   JobLane lane_{};
   std::function<void(JobLane)> on_start_;
   InheritingMutex mutex_;
-  std::condition_variable changed_;
+  Bell changed_;
   std::deque<Job> jobs_;
   std::deque<Paused> paused_;
   std::deque<Wait> waits_;  // Not begun yet.
