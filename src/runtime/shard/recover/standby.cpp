@@ -73,7 +73,7 @@ void Standby::rest(Duration until) {
 }
 
 bool Standby::has_entries_to_replay() const {
-  return keeps_warm_ && !is_crowded_ && consensus_.is_heir() && rebuilder_.next() <= log_.last();
+  return keeps_warm_ && consensus_.is_heir() && rebuilder_.next() <= log_.last();
 }
 
 Duration Standby::keep_warm(Clock& clock) {
