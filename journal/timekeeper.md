@@ -28,6 +28,21 @@ Sharing it must not let one watchdog delay another:
 
 `must_wait` tells a roamer that a command would sleep. The roamer then keeps the command, and judges its age at a later turn.
 
+## Figures
+
+**The crew has not been shown to gain anything.** It was tried once where lapses are many and scattered: 450 vehicles in eight processes, with 10 ms of delay between the nodes, on a loaded host.
+
+| | Stops | The vehicles' other threads, in µs for a tick | Their wake-ups a second |
+|---|---|---|---|
+| A caller for each watchdog | 28,960 | 15.7 | 13,400 |
+| A crew for each thread | 36,155 and 31,732 | 19.6 and 19.2 | 15,600 and 14,700 |
+
+About 5 µs of each is the spools'. In a profile of the crew, the timekeeper took 7.8 µs and the callers 3.0, nearly all in switches of threads. Scattered lapses each wake both, whoever shares them.
+The timekeeper's rest was then a sleep of its own, which cost a second wake-up and 2.2 µs. It now only puts the timer off, and that was not measured again.
+The crew stays because it bounds the wake-ups when a fleet lapses together, which is the case that was not measured. It also spares 99 threads in 100.
+
+## What went wrong
+
 I gave each watchdog's own lock priority inheritance too. Such a lock is handed to its next waiter, so on a loaded host each call cost a switch of threads. A test with 5,000 devices went from 0.3 s to over 25 s, and the lock is an ordinary one again.
 
 One test counted two calls of `on_start` to know that the timers were being looked at. It now has a device lapse at once instead.
