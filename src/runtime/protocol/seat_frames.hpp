@@ -206,7 +206,7 @@ class CommandsWriter {
 template <class Visit>
 Cursor read_commands(ByteView frame, Visit visit) {
   take(frame, sizeof commands_kind);
-  for (TagChain tags; const std::uint32_t channel = TagChain::take_32_bits(frame);) {
+  for (TagChain tags; const std::uint32_t channel = TagChain::take_32_bits(frame);) {  // NOLINT(*-loop)
     const Tag tag = tags.take(frame, true);
     visit(channel - 1, tag, take(frame, history::take_varint(frame)));
   }
