@@ -4,7 +4,6 @@
 #include <set>
 
 #include "config/draft.hpp"
-#include "model/member_name.hpp"
 
 namespace tw::config {
 namespace {
@@ -28,7 +27,7 @@ std::vector<bool> with_ancestors(std::vector<bool> marks,
   return marks;
 }
 
-using TimerName = std::pair<std::string_view, std::string_view>;  // With its bank's.
+using TimerName = std::pair<std::string_view, std::string_view>;  // With its federate's.
 
 std::set<TimerName> timers_that_catch_up(const Plan& plan) {
   std::set<TimerName> names;
@@ -36,7 +35,7 @@ std::set<TimerName> timers_that_catch_up(const Plan& plan) {
     for (const FederateSpec& federate : shard.federates) {
       for (std::size_t timer = 0; timer < federate.timers.size(); ++timer) {
         if (!federate.timers[timer].skips)
-          names.emplace(bank_of(federate.name), shard.types[federate.type].timers[timer].name);
+          names.emplace(federate.name, shard.types[federate.type].timers[timer].name);
       }
     }
   }
@@ -68,11 +67,11 @@ void choose_skipping(Draft& draft) {
     const std::vector<abi::TimerInfo>& timers = draft.type_of(bank).timers;
     for (std::size_t timer = 0; timer < timers.size(); ++timer) {
       const std::string& name = timers[timer].name;
-      if (bank.section.child("timers").child(name).has("skip") || kept.contains({bank.name(), name}))
-        continue;
+      if (bank.section.child("timers").child(name).has("skip")) continue;
       for (FederateId id = bank.first; id < bank.first + bank.rows.count; ++id) {
         TimerSpec& spec = federates[id].timers[timer];
-        spec.skips = commands[id] && !records[id] && spec.period > Duration{};
+        spec.skips = commands[id] && !records[id] && spec.period > Duration{} &&
+                     !kept.contains({federates[id].name, name});
       }
     }
   }
