@@ -75,6 +75,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 |---|---|
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
 | [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
+| [A seat's core](seat-core.md) | What does a vehicle do in each tick, and why does that still cost twice what a model takes? |
 | [The cipher](cipher.md) | Which library seals a small packet soonest? |
 | [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
 | [Live lanes](live-lanes.md) | Why did a slower path put a live log 400 ms behind? |
