@@ -59,7 +59,5 @@ void read_wiring(Draft& draft, const Section& root);
 /// Budgets, `together` and `apart`.
 void read_groups(Draft& draft, const Section& root);
 void read_pools(Draft& draft, const Section& root);
-/// For each timer whose `skip` the file does not state. The wiring must have no problems.
-void choose_skipping(Draft& draft);
 
 }  // namespace tw::config

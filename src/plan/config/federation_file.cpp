@@ -97,7 +97,6 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
     read_wiring(draft, root);
     read_groups(draft, root);
     read_pools(draft, root);
-    if (!problems.any()) choose_skipping(draft);
     if (!problems.any()) root.attempt("files", [&] { check_python_devices(federation, loaded.catalog); });
     if (root.has("black_box") && !problems.any())
       federation.retention.black_box = read_black_box(root.child("black_box"), federation);
