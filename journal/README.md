@@ -521,6 +521,7 @@ None of these is in the tree.
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | A strict grid for entries | 9c7d953d | 095aa5c8 | [It spent a takeover's slack for 1 to 4% of the cores](grid.md#the-options) |
 | Taking readings in only when a worker's own sleep ends | 0b70a35b | d2efc241 | [It saved 5% of a worker that had time to spare](dense-edge.md#options) |
+| A crowded heir pauses its replay | ca523383 | bebdc297 | [No clear gain, and a slower takeover](shedding.md#pausing-a-crowded-heir) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |
 - [Checking releases: an oracle that knows only what `apply` said](checking-releases.md)

@@ -70,3 +70,32 @@ Nobody waits for a seat that has been silent for 100 ms, so its zone timed it ou
 ## Replays that lateness began
 
 After 28 ms of silence both followers began to replay from the last snapshots, in case an election followed, and dropped that 200 ms later. So each stall of a leader cost its third copy up to a second of log. A crowded copy now begins none, since it would not stand anyway. This was found by reading, and not timed by itself.
+
+## What was still blocked
+
+With those two changes no worker stood in `mprotect`. But one run still had at least 24 stalls, and three takeovers. About half were in a log's hand-over to its threads again, but not on the mutex: notifying a condition variable of this C library waits until the thread that it woke last has run. That is probably an incident log's, which has normal priority and is written to only when there are timeouts.
+Those threads are now woken by a semaphore. That was not measured afterwards. The other stalls were on the event loop's own mutex, the allocator and page faults, and **they remain**.
+
+## Pausing a crowded heir
+
+An heir's replay is about a quarter of the workers' time, and a crowded heir takes nothing over early. ca523383 paused it while crowded, and bebdc297 took that back. One pair of runs was worse with it (61 against 78% on time), and one better (51 against 41%, with 9 takeovers against 17). A leader that died meanwhile would be replaced from cold, so it needs a clear gain on a quiet host.
+
+## A worker's cost
+
+With 750 vehicles on three nodes, on a host that was compiling, the workers took 36 µs for a tick: 22 in leaders and 13 in followers. About a tenth of each is being woken, and nearly all the rest waits for memory, where no function of a leader has 4%.
+
+| Change | Its share of the profile before |
+|---|---|
+| A replay no longer reads the plan for each message to a held seat | 12% of a follower's thread |
+| A step that writes to many readers fetches their queues ahead | About 1% of a leader's |
+
+Neither was timed by itself, and the target of 40 µs for all of a node's threads is not met.
+
+## What is left
+
+- **An overloaded host still does not recover while its load lasts.** With 1,500 vehicles on 16 cores, real-time threads took 13 to 15 of them. The nodes' listeners have normal priority and got next to nothing, so links between nodes could not be made again, and shards lost their leaders. The vehicles drive until the nodes exit, so the stop could not complete either, and ended as an outage after 38 s. Calls between nodes, and an operator's, need a share of the processor that nothing else can take.
+- A late run still logs a relayed payload twice. No design was tried beyond [the earlier ones](large-ticks.md#a-late-shard-stayed-late).
+- A guard in a seat still has a timeout for each of its own steps, and each late step an overrun.
+- A zone that surges past its thread still makes its neighbours late.
+- While a shard stands at a stop, each turn visits every subscriber, which took an eighth of its thread.
+- Seed 2672 of the simulator failed at "Describe crowded copies, and ticks that an overload skips": a step came 25 ms late after a pause just behind an abandoned stop, and nothing explained it. That run had no crowded copy. The cause was not found, and the seed is another run now.
