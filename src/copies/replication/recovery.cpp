@@ -306,8 +306,13 @@ void Recovery::pursue_claim() {
   const CopyId self = local_.settings().self;
   StartNumber highest = local_.roster()[self];
   for (const CopyId peer : needed_) highest = std::max(highest, peers_[peer].latest->roster[self]);
-  if (!has_claimed() || std::ranges::any_of(needed_, [&](CopyId peer) { return is_outbid_at(peer); }))
-    return claim_above(highest);
+  if (!has_claimed()) return claim_above(highest);
+  if (std::ranges::any_of(needed_, [&](CopyId peer) { return is_outbid_at(peer); })) {
+    // A leader that evicts this copy is silent, and claims at its follower alone would only undo its work.
+    if (std::ranges::all_of(needed_, [&](CopyId peer) { return answered(peer, claim_round_); }))
+      claim_above(highest);
+    return;
+  }
   if (!shut_out_ && std::ranges::all_of(needed_, [&](CopyId peer) { return has_stored_claim(peer); }))
     begin_catching_up();
 }
@@ -316,6 +321,7 @@ void Recovery::claim_above(StartNumber highest) {
   invariant(counts(local_.settings().self), "only a copy whose log counts claims a start");
   stage_ = std::max(stage_, Stage::claiming);
   is_newcomer_ |= finds_its_place_vacant();
+  claim_round_ = ++hello_.round;
   local_.choose_own_start(count_of(highest) + 1);
   local_.save_in_roster(local_.settings().self, local_.own_start());
   shut_out_.reset();

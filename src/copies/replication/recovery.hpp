@@ -150,6 +150,7 @@ class Recovery {
   bool is_newcomer_ = false;
   Duration asked_at_ = long_ago;
   std::uint64_t first_round_ = 1;          // Earlier answers are void.
+  std::uint64_t claim_round_ = 0;          // The first after its last claim.
   std::optional<std::uint64_t> shut_out_;  // The first round after both peers had stored the claim.
   std::array<Peer, max_copies> peers_;
   std::array<Nonce, max_copies> tokens_{};

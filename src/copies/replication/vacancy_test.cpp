@@ -419,5 +419,27 @@ TEST_F(Vacancies, AnEmptyDiskFindsTheNewHolder) {
   EXPECT_EQ(log(1).disk().ballot.places[2].holder, spare);
 }
 
+TEST_F(Vacancies, ACopyThatIsEvictedAsItStartsDoesNotKeepClaimingAtTheFollower) {
+  found();
+  bool has_answered = false;
+  group.filter = [&](CopyId from, CopyId to, const Message& message) {
+    if (std::holds_alternative<Hello>(message) && to == 0) return !has_answered;
+    has_answered |= from == 0 && std::holds_alternative<Report>(message);
+    return true;
+  };
+  group.restart(2);
+  EXPECT_TRUE(group.run_until(
+      [&] {
+        const Status status = group[0].status();
+        if (has_answered && status.can_spare(2)) group[0].evict(2);
+        return status.vacancy.has_value();
+      },
+      1s));
+  const StartNumber last_claim = log(2).ballot().roster[2];
+  group.run(500ms);
+  EXPECT_EQ(log(2).ballot().roster[2], last_claim);
+  EXPECT_TRUE(group[0].status().vacancy);
+}
+
 }  // namespace
 }  // namespace tw::replication
