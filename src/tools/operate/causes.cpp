@@ -89,8 +89,8 @@ Cause awaited_client(const Sighting& seen) {
 
 std::vector<NodeId> awaiting_a_vouch(const client::ShardState& shard) {
   const auto is_silent = [](const client::CopyState& copy) { return !copy.status; };
-  if (shard.copies.size() < 3 || std::ranges::count_if(shard.copies, is_silent) != 1 ||
-      (shard.pinned && is_silent(shard.copies[0])))
+  const std::size_t silent = std::ranges::count_if(shard.copies, is_silent);
+  if (silent == 0 || 2 * silent >= shard.copies.size() || (shard.pinned && is_silent(shard.copies[0])))
     return {};
   std::vector<NodeId> waiting;
   for (const client::CopyState& copy : shard.copies) {
