@@ -143,10 +143,15 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
     }
     std::vector<std::string> waiting;
     for (const NodeId waiter : awaiting_a_vouch(shard)) waiting.push_back(survey.nodes[waiter].entry.name);
+    std::vector<std::string> silent;
+    for (const client::CopyState& copy : shard.copies) {
+      if (!copy.status) silent.push_back(survey.nodes[copy.node].entry.name);
+    }
+    std::ranges::sort(silent);
     if (!waiting.empty()) {
       advice += fmt::format(
           " Or run `tagwarden recover --without {}`, if you are sure that nothing on disk was lost on {}.",
-          node, fmt::join(waiting, " and "));
+          fmt::join(silent, " --without "), fmt::join(waiting, " and "));
     }
     return {"node_down", text, advice, node};
   }
