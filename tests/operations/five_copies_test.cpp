@@ -9,12 +9,21 @@ class FiveNodes : public SecondFailureTest {
     copies_ = 5;
     launch(5);
   }
+
+  void await_leaders() {
+    await("a leader for each shard", [&] {
+      Program& status = command({"status"});
+      status.exit_code();
+      return status.out().find("3 of 5 nodes up") != std::string::npos &&
+             status.out().find("NO LEADER") == std::string::npos;
+    });
+  }
 };
 
 TEST_F(FiveNodes, OutlastTwoThatDieAtOnceAndACrashOfAThird) {
   expect_exact_books_through([&] {
     for (const NodeId node : {0U, 1U}) kill_node(node);
-    await_report("2 of 2 shards led");
+    await_leaders();
     kill_node(2);
     run_node(2);
   });
@@ -29,7 +38,7 @@ TEST_F(FiveNodes, OutlastOneThatIsLongAwayAndAnotherThatDiesBeforeItReturns) {
     run_node(0);
   });
   kill_node(2);
-  await_report("3 of 5 nodes up, 2 of 2 shards led");
+  await_leaders();
 }
 
 TEST_F(FiveNodes, NeedNoOperatorAfterAPowerCutThatOneDoesNotSurvive) {
@@ -47,16 +56,22 @@ TEST_F(FiveNodes, NeedOneCommandIfTwoDoNot) {
 class ThreeOfFiveNodes : public SecondFailureTest {};
 
 TEST_F(ThreeOfFiveNodes, BecomeFiveCopiesInAStop) {
-  launch(5);
-  expect_exact_books_through([&] {
-    Cluster cluster = config::read_cluster(folder_ / "cluster.toml");
-    cluster.copies = 5;
-    write("cluster.toml", config::cluster_file_text(cluster));
-    Program& apply = command({"apply", "books.toml", "--stop", "--timeout=80s"});
-    EXPECT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
-    await("every copy", [&] { return copies_are_current(); });
-    for (const NodeId node : {0U, 1U}) kill_node(node);
-  });
+  launch(5,
+         "[ingress.gate]\n[federate.ledger]\ntype = 'Ledger'\n[[connect]]\nfrom = 'gate'\nto = 'ledger'\n"
+         "[subscriber.books]\nfrom = 'ledger.balance'\n");
+  charge(*connect().publisher(), 1, 10);
+  ASSERT_EQ(command({"stop"}).exit_code(), 0);
+  for (Program* node : nodes_) node->exit_code();
+  Cluster cluster = config::read_cluster(folder_ / "cluster.toml");
+  cluster.copies = 5;
+  write("cluster.toml", config::cluster_file_text(cluster));
+  Program& change = command({"change", "books.toml"});
+  ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+  run_all();
+  for (const NodeId node : {0U, 1U}) kill_node(node);
+  Client client = connect();
+  charge(*client.publisher(), 11, 20);
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 20);
 }
 
 }  // namespace

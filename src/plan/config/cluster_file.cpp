@@ -5,9 +5,9 @@
 #include "base/text.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
-#include "model/node_map.hpp"
 #include "config/read_file.hpp"
 #include "config/section.hpp"
+#include "model/node_map.hpp"
 
 namespace tw::config {
 namespace {

@@ -95,8 +95,9 @@ void widen_to_five(const Cluster& cluster, std::vector<NodeId>& homes, std::vect
           std::ranges::count_if(homes, is_beside_it) < 2)
         near.push_back(node);
     }
-    homes.push_back(
-        std::ranges::min(near, {}, [&](NodeId node) { return std::pair{!cluster.nodes[node].leads, held[node]}; }));
+    homes.push_back(std::ranges::min(near, {}, [&](NodeId node) {
+      return std::pair{!cluster.nodes[node].leads, held[node]};
+    }));
     ++held[homes.back()];
   }
   std::ranges::stable_partition(homes, [&](NodeId node) { return cluster.nodes[node].leads; });

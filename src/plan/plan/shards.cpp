@@ -29,7 +29,8 @@ struct ShardKey {
 
 ShardKey key_of(const FederateDecl& federate, ShardLane lane, WorkerAddress home, const Cluster& cluster) {
   const std::uint32_t wanted = federate.copies == 0 ? cluster.copies : federate.copies;
-  const std::uint32_t room = wanted == 5 && has_room_for_five(cluster) ? 5 : std::min<std::size_t>(3, cluster.nodes.size());
+  const std::uint32_t room =
+      wanted == 5 && has_room_for_five(cluster) ? 5 : std::min<std::size_t>(3, cluster.nodes.size());
   return {.node = federate.pin == none ? home.node : federate.pin,
           .lane = lane,
           .worker = lane == ShardLane::realtime ? home.worker : 0,
