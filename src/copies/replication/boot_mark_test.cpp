@@ -186,6 +186,14 @@ TEST_F(ThirdSite, IsNeverTheHeir) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(ThirdSite, NorWhenNoOtherFollowerIsLeftToName) {
+  group.start_all(Origin::created);
+  ASSERT_TRUE(commits());
+  kill(2);
+  group.run(1s);
+  EXPECT_FALSE(group[1].is_heir());
+}
+
 TEST_F(ThirdSite, GivesItsBetterLogToTheOtherRoom) {
   lose_the_leader_once_copy_2_has_missed(300ms);
   EXPECT_TRUE(commits());

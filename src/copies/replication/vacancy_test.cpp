@@ -434,14 +434,16 @@ TEST_F(Vacancies, ACopyThatIsEvictedAsItStartsDoesNotKeepClaimingAtTheFollower) 
     return true;
   };
   group.restart(2);
+  group.run(35ms);
+  const StartNumber last_claim = log(2).ballot().roster[2];
+  ASSERT_EQ(log(1).ballot().roster[2], last_claim);
   EXPECT_TRUE(group.run_until(
       [&] {
         const Status status = group[0].status();
-        if (has_answered && status.can_spare(2)) group[0].evict(2);
+        if (status.can_spare(2)) group[0].evict(2);
         return status.vacancy.has_value();
       },
       1s));
-  const StartNumber last_claim = log(2).ballot().roster[2];
   group.run(500ms);
   EXPECT_EQ(log(2).ballot().roster[2], last_claim);
   EXPECT_TRUE(group[0].status().vacancy);
