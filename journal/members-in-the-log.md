@@ -1,6 +1,6 @@
 # Members in the log
 
-**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product does not have it yet.
+**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product has its restart rule and its rosters, for [five copies that never change](five-copies.md), and no changes of members yet.
 
 ## What the model changed
 
@@ -18,7 +18,8 @@ Three early violations were the model's own: an earlier process that forgot its 
 
 ## What is checked
 
-All of five copies with every fault did not finish, so there are eight shapes, each with few candidacies and a chosen loser. They hold in 0.05 to 2.8 million states each, and 45 s of one core in all. Each of 13 planted faults is caught.
+All of five copies with every fault did not finish, so there are nine shapes, each with few candidacies and a chosen loser. They hold in 0.05 to 2.8 million states each, and 45 s of one core in all. Each of 14 planted faults is caught.
+A model that attacked ours planted seven more. One showed that no shape had two elections during a change, and that shape is now here. One survives: beginning the next change before the final entry is committed, which may be safe.
 
 | Shape | States |
 |---|---|
@@ -29,6 +30,7 @@ All of five copies with every fault did not finish, so there are eight shapes, e
 | Two leaders that remove different copies | 1.6 M |
 | A removal and then an addition | 0.5 M |
 | Two of three replaced at once | 1.5 M |
+| Two elections while two of three are replaced | 0.07 M |
 | Three to five | 2.8 M |
 
 It does not check progress, an ordinary restart that runs the rule on a sound disk, backups that have run elsewhere, or trimming. One limit is known by reasoning alone: a majority of members that were *removed* can found a second shard, if one is stale, one is put back from a backup, and one is replaced under its old name. That is two lost disks at once, though no operator would see it so.

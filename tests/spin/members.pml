@@ -1,6 +1,6 @@
 /*
- * Members in the log: joint consensus with old and empty disks, for up to five copies. This is the design that is to
- * replace places and vacancies (journal/members-in-the-log.md). The product does not have it yet.
+ * Members in the log: joint consensus with old and empty disks, for up to five copies. The product has rules 2 and 3,
+ * for five copies that never change. The rest is to replace places and vacancies (journal/members-in-the-log.md).
  *
  * The rules:
  *   1. Members take effect as they are appended. A change is a joint entry and then a final one, and each is appended
@@ -29,6 +29,7 @@
  * Each of these weakens a rule, and must lead to a violation:
  *   SINGLE_STEP      change one member with no joint entry
  *   OLD_SET_ONLY     ask only for the old set's majority under a joint entry
+ *   NEW_SET_ELECTS   let the new set alone elect a leader under a joint entry
  *   EARLY_FINAL      append the final entry before the joint one is committed
  *   OWN_ANSWER       count its own disk as an answer
  *   EMPTY_ANSWER     count an empty disk's answer
@@ -98,6 +99,11 @@
 #define is_quorum(some, m) is_majority(some, old_set(m))
 #else
 #define is_quorum(some, m) (is_majority(some, old_set(m)) && is_majority(some, new_set(m)))
+#endif
+#ifdef NEW_SET_ELECTS
+#define elects(some, m) is_majority(some, new_set(m))
+#else
+#define elects(some, m) is_quorum(some, m)
 #endif
 #define meets_every_majority(some, m) (!is_majority(~(some), old_set(m)) && !is_majority(~(some), new_set(m)))
 
@@ -379,7 +385,7 @@ end:
       me.role = candidate
     }
   :: d_step {  /* Win. */
-      me.role == candidate && is_quorum(me.acked[0] | bit_of(self), my_members) ->
+      me.role == candidate && elects(me.acked[0] | bit_of(self), my_members) ->
       me.role = leader;
       me.acked[0] = 0;
       assert(!has(led, me.term));
