@@ -1,3 +1,4 @@
+#include "client/operator.hpp"
 #include "operations/second_failure.hpp"
 
 namespace tw::test {
@@ -36,6 +37,11 @@ TEST_F(FiveNodes, OutlastOneThatIsLongAwayAndAnotherThatDiesBeforeItReturns) {
     std::this_thread::sleep_for(4s);
     kill_node(1);
     run_node(0);
+  });
+  await("node0 to join", [&] {
+    const client::Survey survey = client::Operator{{addresses_[0]}, {.timeout = long_enough}}.survey();
+    return std::ranges::all_of(survey.shards,
+                               [](const client::ShardState& shard) { return shard.copy_on(0)->sound(); });
   });
   kill_node(2);
   await_leaders();
