@@ -51,7 +51,9 @@ class BacklogTest(unittest.TestCase):
                                      ("bill.py", "data", "federation.toml", "up.log")))
 
     def stop(self):
-        self.cluster.command("stop", "--timeout", "1s")
+        """So short a timeout stops nothing if a busy host is slow to answer."""
+        wait_for("the stop", lambda: self.cluster.command("stop", "--timeout", "1s").returncode == 0
+                 or self.cluster.up.poll() is not None)
         self.cluster.wait()
 
     def deploy_while_a_carrier_is_silent(self, before, after, gone=None, file=FILE):
