@@ -16,7 +16,7 @@
 | Read the log again, in spare time | Counting each batch as it is released puts a second scan on every commit's path. |
 | At most 16 portions for each reader, of which one stops counting as soon as the reader enters it | Exact subtraction must read what was acknowledged before thinning erases it. This errs low by about an eighth, which is the safe side for a cut. |
 | With no `allowance`, readers with gaps share half of the room | "All that is left" cuts only at the quota, and a trim comes a round later. Ingress would be refused meanwhile, which blinds the guards. |
-| An unstated `when_full` means `"stop"`, with a warning | An error would refuse files that follow the earlier manual. |
+| An unstated `when_full` means `"stop"` | An error would refuse files that follow the earlier manual. `check` does not yet warn of it in a shard with deadlines, as it should. |
 
 The find's script, with `when_full = "gap"`, wrote 8 MB/s for 36 s on a disk of 160 MiB. The brake went on deciding with no lag, and the log stayed between 8 and 20 MiB for a quota of 16.
 That quota is 2 s of its messages, and a cut is trimmed only after the next round of snapshots, which may be 2 s away. So a shard whose quota is that small still refuses ingress now and then.
@@ -40,11 +40,13 @@ The other eight were the checker's: it did not know that a spent allowance may p
 A durable subscriber is only a place and an allowance, so `apply` adds and removes one with the shared settings. Each shard edits its list at the entry that logs them, and the log numbers subscribers by the list in force. A replay that begins before its checkpoint, for a straggler, passes over their records until then.
 Numbers that are never reused would have spared that, but a subscriber of a bank has thousands, and each removed one would stay in every checkpoint.
 
+A live removal needs `--drop-messages`. At first it did so only if `status` showed a backlog, but a test then lost the echo of a message that was saved before the `apply` began, probably since that echo was not yet committed.
+
 A node's directory knows only the plan. It learns of added subscribers from its own shards, and a client that is told "unknown" asks the nodes of the deciding shard. A name keeps its outputs for a generation, so any node's answer is right.
 
-## Timers owe no past
+## Skipping by default, which was undone
 
-After an outage, the reference port made up every tick before its brakes were fresh. A periodic timer now skips by default if it feeds a sink with a deadline, and nothing that keeps a record. The design said "devices", but the port's drives have a `command_period` only when they are pinned, so the deadline is the sign.
+After an outage, the reference port made up every tick before its brakes were fresh. So "Have timers that feed only deadlines skip by default" (928ce16b) made a periodic timer skip if it feeds a sink with a deadline, and nothing that keeps a record. The design said "devices", but the port's drives have a `command_period` only when they are pinned, so the deadline is the sign.
 
 A trial set `skip` by hand on the same timers, with every node of four killed for 3 s in a run of 14 s. The host was busy, and each was run once.
 
@@ -61,10 +63,13 @@ With the default built, on a host with a load over 200, once each:
 | Only the lidars and radars say so | 1,521,356 | 60 ms |
 | The default | 1,284,145 | 54 ms |
 
-The port takes the middle row. Its sensors are timers that stand for real ones, and by skipping they made a test's 500 readings 386. That would spare the port part of its load, after an outage and in an overload too.
+The port took the middle row. Its sensors are timers that stand for real ones, and by skipping they made a test's 500 readings 386. That would spare the port part of its load, after an outage and in an overload too.
 
 Skipped ticks count as missed, and the 3 s alone are 900,000. `pose` also feeds billing, so it still catches up.
-A timer that has caught up so far goes on doing so. Otherwise an unchanged file would no longer fit its stored plan, and every upgrade would take a change.
+A timer that had caught up so far went on doing so, or an unchanged file would no longer have fitted its stored plan. I first kept that for each bank, and `apply` then refused any file in which only some of a bank's members feed a device.
+
+**Why it was undone.** `cases.port_digests` failed: eight nodes on a busy host made 45 scans where one node made 50. A timer that may skip also skips at a slow start and in an overload, so the default took from such federations the promise of equal outputs on any number of nodes, with no word in their files. It also made adding a durable subscriber take a stop, where that flipped the default.
+So the gain is there for whoever sets `skip`, as the field port does, and the reference port still catches up. A next try should skip only after a real outage, and only on a path that can already time out.
 
 ## Not built
 

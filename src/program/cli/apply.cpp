@@ -354,8 +354,7 @@ Application apply_file(const ApplyOptions& options) {
   std::optional<std::string> objection = apply::find_split(stored, edit.altered());
   if (!objection) objection = find_split_by_restart(stored, edit.altered(), survey, wanted);
   if (!objection)
-    objection =
-        apply::objection_to_subscribers(stored, in_force->edition, fit.plan, survey, options.drops.messages);
+    objection = apply::objection_to_subscribers(stored, in_force->edition, fit.plan, options.drops.messages);
   if (!objection && before_spares) objection = spares.objection_to_waiting(edit.with_new_code());
   if (!objection && !options.drops.backlog.empty())
     objection =

@@ -30,16 +30,6 @@ std::string text_of(const Allowance& allowance) {
                               : fmt::format("{} at {}MiB", when_full, std::ldexp(allowance.bytes, -20));
 }
 
-bool may_be_owed_messages(const SubscriberEdit& subscriber, const client::Survey& survey) {
-  return std::ranges::any_of(subscriber.outputs, [&](const SubscriberEdit::Output& output) {
-    const client::CopyState* leader = survey.shards.at(output.shard).leader();
-    if (leader == nullptr) return true;
-    const std::vector<protocol::Backlog>& backlogs = leader->status->backlogs;
-    return backlogs.size() == protocol::most_backlogs ||
-           std::ranges::count(backlogs, subscriber.name, &protocol::Backlog::subscriber) > 0;
-  });
-}
-
 }  // namespace
 
 SubscriberEdits edit_subscribers(const Plan& stored, std::vector<SubscriberEdit> in_force,
@@ -77,7 +67,7 @@ SubscriberEdits edit_subscribers(const Plan& stored, std::vector<SubscriberEdit>
 }
 
 std::optional<std::string> objection_to_subscribers(const Plan& stored, const history::Edition& in_force,
-                                                    const Plan& wanted, const client::Survey& survey,
+                                                    const Plan& wanted,
                                                     const std::vector<std::string>& may_drop) {
   const SubscriberEdits edit = edit_subscribers(stored, in_force.shared.subscribers, wanted);
   if (!edit.rewired.empty()) {
@@ -85,13 +75,13 @@ std::optional<std::string> objection_to_subscribers(const Plan& stored, const hi
         "the durable subscriber {} has read other outputs. Give it another name, or give --stop",
         edit.rewired.front());
   }
-  const ByName running = subscribers_of(stored, in_force.shared.subscribers);
+  // Only a stop can show that one is owed nothing: any input may be about to bring it a message.
   for (const std::string& name : edit.removed) {
-    if (std::ranges::count(may_drop, name) > 0 || !may_be_owed_messages(running.at(name), survey)) continue;
+    if (std::ranges::count(may_drop, name) > 0) continue;
     return fmt::format(
-        "the durable subscriber {0} may have messages that it has not acknowledged. Let it read them, or "
-        "give "
-        "--drop-messages '{0}'",
+        "the durable subscriber {0} may be owed messages. Give --drop-messages '{0}' to remove it all the "
+        "same, "
+        "or --stop, which first checks that it has read them all",
         name);
   }
   return std::nullopt;

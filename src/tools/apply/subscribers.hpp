@@ -3,7 +3,6 @@
 // Durable subscribers come and go with the settings, since each is only a place in a log and an allowance.
 
 #include "apply/edit.hpp"
-#include "client/survey.hpp"
 
 namespace tw::apply {
 
@@ -18,9 +17,9 @@ struct SubscriberEdits {
 SubscriberEdits edit_subscribers(const Plan& stored, std::vector<history::SubscriberEdit> in_force,
                                  const Plan& wanted);
 
-/// Why the subscribers cannot be edited without a stop. Those in `may_drop` may go with messages unread.
+/// Why the subscribers cannot be edited without a stop. Only those in `may_drop` may be removed.
 std::optional<std::string> objection_to_subscribers(const Plan& stored, const history::Edition& in_force,
-                                                    const Plan& wanted, const client::Survey& survey,
+                                                    const Plan& wanted,
                                                     const std::vector<std::string>& may_drop);
 
 }  // namespace tw::apply
