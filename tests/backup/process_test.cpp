@@ -181,8 +181,8 @@ TEST_F(Backups, BeginsAgainAfterAnApplyWithAStop) {
   Program& backup = command({"backup", "monday", "--rate=200kB", "--timeout=90s"});
   backup.await_text("shards at");
   backup.signal(SIGSTOP);
-  write("books.toml", fmt::format("module = \"{}\"\n{}subscriber.audit.from = \"ledger.balance\"\n", module_,
-                                  billed_seats));
+  write("books.toml",
+        fmt::format("module = \"{}\"\n{}retention.incident_quota = \"128MiB\"\n", module_, billed_seats));
   Program& apply = command({"apply", "books.toml", "--stop", "--timeout=90s"});
   EXPECT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
   charge(*connect().publisher(), 30'001, 30'003);

@@ -113,7 +113,8 @@ class TollTest(Toll):
         self.run_nodes()
         self.edit(APPLIED, "price = 9", "price = 11")
         (self.folder / "applied/tariff.csv").write_text("3\n")
-        self.edit(APPLIED, "subscriber.signs", 'subscriber.added.from = "sign.shown"\nsubscriber.signs')
+        added = 'subscriber.added.from = "sign.shown"\nretention.incident_quota = "128MiB"\n'
+        self.edit(APPLIED, "subscriber.signs", added + "subscriber.signs")
         self.ask("apply", APPLIED, "--stop", PATIENTLY)
         self.assert_bills_its_backlog()
         self.send("gate", "F")
