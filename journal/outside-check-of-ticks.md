@@ -31,7 +31,9 @@ It also missed one real bug, since it excused any trouble: after a takeover a re
 
 ## What held
 
-On builds of the new path before it was merged, 39 runs of up to four minutes had about 1.7 million readings, of which 0.42 million were caught as tardy. They had 0.8 million fresh commands, 36,000 fail-safe stops and 11,000 tenures. No reading was doubled or misbilled, and no stale or foreign command was obeyed. Eight stops came over ten laps late, and none 500.
+On builds of the new path before it was merged, 39 runs of up to four minutes had about 1.7 million readings, of which 0.42 million were caught as tardy. They had 0.8 million fresh commands, 36,000 fail-safe stops and 11,000 tenures. No reading was doubled or misbilled, and no stale or foreign command was obeyed. Eight stops came over ten laps late, and none 500. Those runs that failed are the finds and the checker's mistakes of this page.
+
+After the merge, 17 runs with 0.77 million readings and 14,500 stops broke no promise. The last two were on 77d87d0a, after the last feature.
 
 | Also tried | Result |
 |---|---|
@@ -60,6 +62,9 @@ The three wrong bills were each the narrower case of a fix that had landed minut
 
 The ten tests of the courier's beat and last chances went with that mechanism. Those of lines are stricter on packets, with 2.1 to 2.3 for a tick against 2.3 to 3.5. They are looser on repair: a reading is late after 20 ms and not 15, random loss is 1% and not 2 or 4%, and a command bears two losses and not three.
 The tests that had used a kill for a power cut now delete the boot marks too, and are as strict. So is the one that counts entries under dense timeouts.
+Two tests of placement no longer ask that every node leads, since the planner now uses fewer on purpose.
+
+Three cases of `python.backlog` once waited in vain for `up` to end, under a load of 230. They ignored the result of a `stop --timeout 1s`. Pausing the node gave the same symptom, since no node answered and nothing stopped. They now repeat the stop. That this was the cause is inferred, as the output was not kept.
 
 ## Not tried
 
