@@ -20,7 +20,7 @@ LATE = {
 
 
 def on_one_of_eight(fault: str) -> list[str]:
-    return ["--nodes=8", f"--fault=at=3s,node=1,{fault}"]
+    return ["--nodes=8", f"--fault=at=3s,node=2,{fault}"]  # Only every second node leads.
 
 
 # Each has the seconds that its fault lasts, and the driver's arguments.

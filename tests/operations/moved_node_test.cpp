@@ -15,12 +15,12 @@ connect = [{ from = "gate", to = "ledger", apart = true }]
 class MovedNode : public BooksTest {
  protected:
   static constexpr NodeId with_shards = 3;
-  static constexpr NodeId without_shards = 5;  // So it has no links either.
-  static constexpr NodeId also_without_shards = 6;
+  static constexpr NodeId without_shards = 8;  // So it has no links either.
+  static constexpr NodeId also_without_shards = 9;
 
   void SetUp() override {
     BooksTest::SetUp();
-    launch(7, two_pairs);
+    launch(10, two_pairs);
   }
 
   Cluster prepare_replacement(NodeId node) {
