@@ -13,6 +13,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Endless microsteps](microsteps.md) | How do readers go on, and who is the culprit? |
 | [Skew](skew.md) | How are clocks' offsets measured, and used? |
 | [Placement](placement.md) | Which federates go on which node? |
+| [Fewer leaders](fewer-leaders.md) | How many nodes should lead a shard? |
 | [Short paths](short-paths.md) | How few commits can a budget's path have? |
 
 | Saving and recovering | The question |
