@@ -19,12 +19,14 @@ subscriber.books.from = "adder.sum"
 connect = [{{ from = "door", to = "adder" }}]
 """
 CLUSTER = "--cluster=data/cluster.toml"
+BOOT_MARKS = Path(os.environ.get("RUNTIME_DIRECTORY", "/dev/shm"), f"tagwarden-{os.geteuid()}")
 
 
 def must_last(deed: str, path: Path) -> bool:
-    """Scratch files need not. And a node may exit in the middle of work on a log's own files, whose syncs
-    the storage layer's tests check on a simulated disk. A pack or a segment is void before it is removed."""
-    is_scratch = "releases" in path.parts or path.match("backlog-*")
+    """Scratch files need not, and boot marks must not. A node may exit in the middle of work on a log's own
+    files, whose syncs the storage layer's tests check on a simulated disk. A pack or a segment is void before
+    it is removed."""
+    is_scratch = "releases" in path.parts or path.match("backlog-*") or path.is_relative_to(BOOT_MARKS)
     in_log = any(re.fullmatch(r"shard-\d+", folder.name) for folder in path.parents)
     is_void = deed == "remove" and (path.name == "change.pack" or path.suffix == ".segment")
     return not is_scratch and not is_void and (not in_log or path.name == "started")
