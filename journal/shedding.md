@@ -100,4 +100,4 @@ Neither was timed by itself, and the target of 40 µs for all of a node's thread
 - While a shard stands at a stop, each turn visits every subscriber, which took an eighth of its thread.
 - Seed 2672 of the simulator failed at "Describe crowded copies, and ticks that an overload skips": a step came 25 ms late after a pause just behind an abandoned stop, and nothing explained it. That run had no crowded copy. The cause was not found, and the seed is another run now.
 
-The main thread, which listens, and the dialer now ask for a niceness of -20. That gives them whatever real-time threads leave, but reserves nothing. It was not measured under overload when it was written.
+The main thread, which listens, and the dialer now ask for a niceness of -20. That gives them whatever real-time threads leave, but reserves nothing. It is not enough: with 450 vehicles on three cores, the stop still ended as an outage.
