@@ -41,3 +41,7 @@ Seed 2000320621 failed at d1e11fa6, since its federation went on 1.5 s after a c
 The simulated one did not, while the run waited 2 s for a subscriber. It now does.
 
 Seed 325224 failed there too, with two empty disks. One copy had set its unwitnessed log aside, and 7 ms later the simulator wiped another. The shard rightly asked for a vouch. The simulator is meant to make one copy forget at a time, and now counts a log that is set aside.
+
+## A shard that has spent a reader's allowance
+
+In the seeds with [allowances](allowances.md), an overrun is excused as `capped` while the log says `Held`, if the shard has a reader with an allowance and no gap. A model that did not write this found it narrow, with one weakness: it takes the product's own record, and never checks that the allowance was really spent. So a needless pause in such a shard would pass.

@@ -1,11 +1,11 @@
 #include "simulation/hold_check.hpp"
-#include "simulation/allowances.hpp"
 
 #include <ranges>
 
 #include "apply/billing.hpp"
 #include "audit/listing.hpp"
 #include "order/engine.hpp"
+#include "simulation/allowances.hpp"
 #include "simulation/stop_check.hpp"
 
 namespace tw::simulation {

@@ -1,9 +1,9 @@
 #include "simulation/releaser.hpp"
-#include "simulation/allowances.hpp"
 
 #include "apply/billing.hpp"
 #include "apply/mending.hpp"
 #include "order/binding.hpp"
+#include "simulation/allowances.hpp"
 #include "simulation/tampering.hpp"
 
 namespace tw::simulation {

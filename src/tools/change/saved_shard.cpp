@@ -1,5 +1,4 @@
 #include "change/saved_shard.hpp"
-#include "history/subscribers.hpp"
 
 #include <limits>
 #include <set>
@@ -8,6 +7,7 @@
 #include "base/overloaded.hpp"
 #include "change/stand_in.hpp"
 #include "change/stored_code.hpp"
+#include "history/subscribers.hpp"
 #include "order/binding.hpp"
 #include "order/overtaking.hpp"
 #include "order/snapshot.hpp"
