@@ -218,6 +218,7 @@ std::vector<WorkerAddress> place_on(std::span<const NodeId> leaders, const Topol
 std::vector<WorkerAddress> place(const Topology& topology, Units units, const Cluster& cluster,
                                  Findings& findings) {
   std::vector<NodeId> pins;
+  pins.reserve(units.all.size());
   for (const Unit& unit : units.all) pins.push_back(unit.pin);
   std::vector<NodeId> pinned = pins;
   std::erase(pinned, none);
