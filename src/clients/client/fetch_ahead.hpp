@@ -28,8 +28,8 @@ void prefetch_ends(const Queue& queue, std::size_t first, std::size_t more) {
   if (first > 0 && !queue.empty())
     prefetch_between(queue.begin(), queue.begin() + std::min(first, queue.size()));
   for (std::size_t at = 0; at < more; at += cache_line_bytes)
-    prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(queue.end()) +
-                                           at));  // NOLINT(*-no-int-to-ptr)
+    // NOLINTNEXTLINE(*-no-int-to-ptr): it may lie beyond the queue's memory.
+    prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(queue.end()) + at));
 }
 
 }  // namespace tw::client
