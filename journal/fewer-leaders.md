@@ -71,7 +71,19 @@ A lost node now concerns twice as many federates, as it would among four nodes. 
 | A cut | 6,057 | 6,677 |
 | A kill, in three runs | 11,189, 1,599, 3,069 | 973, 2,388, 634 |
 
-So a kill may cost more decisions, but these runs cannot say how many. It needs an idle host. A light federation on a large cluster crosses no more shards than before, so a lone request or a quiet chain should lose nothing; that was not timed.
+Those runs cannot say how many. These are of 95e77211 and f59e0f14 in turn, on a host that ran nothing else, with the fault on a node that leads in both.
+
+| Three runs each | Now | Before |
+|---|---|---|
+| A cut: missed of 2.1 million; p99.9 | 0, 695, 746; 27-31 ms | 0, 0, 0; 10-16 ms |
+| A kill: missed; informed; p99.9 | 0, 0, 0; 99.89-99.96%; 25-29 ms | 0, 0, 0; 99.98-100%; 14-19 ms |
+| Cores | 4.0-4.3 | 6.5-7.1 |
+| One shared real disk and no fault (47b775fb): on time | 100, 100, 87.8% | 100, 38.6, 25.1% |
+| 750 vehicles (47b775fb): the nodes' cores in the healthy run | 4.7, with cheaper ticks too | 8.0 |
+
+**The takeover is worse than before, beyond the old range.** The runs do not separate the planner from the other changes of those commits, such as the rules for crowded copies. We keep it because a lost leader is rare, and costs about one tick of one shard. The third of the cores and the slack on a disk count in every second, and the old plan lost most of its decisions in two of those three runs. A takeover that misses nothing is still the aim, so this is a debt: a shard now has twice the federates to take over.
+
+A light federation on a large cluster crosses no more shards than before, so a lone request or a quiet chain should lose nothing; that was not timed.
 
 ## Vehicles
 

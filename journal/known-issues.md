@@ -314,5 +314,6 @@ These ran on 3304c5dd, in the ranges from 7,310,000 (10,000 seeds), 640,000 (5,0
 | Seed | Failure | What is known |
 |---|---|---|
 | 7319445, 642287 | A federate outside billing ran tried code after its second trial had ended. | In both, the deciding node started with a wrong clock between the trials, so the second ended before the first. The step was within the first one's logged span. The stretches were merged, but the edition gave the earlier of the two ends, so a way back could also have returned too soon. A trial now ends no earlier than the one that it follows. The check is unchanged. |
+| 5001762, of a later build | A federate outside billing ran confirmed code half a second before its tag. | Its leader restarted with half of a version taken, and the next took it again. The second time, the tags of a withdrawn trial went to the binding that now followed them. Each federate now records the version that it has had. Telling that from the schedule alone was tried on paper, and fails once two withdrawn trials are merged. |
 | 2008401388 | Not every client was served within 30 s. | It is not traced, and is listed. |
 | 641139 | It passed the limit of 300 s of processor time. | Its tags advance by 38 ms in each simulated second, as in the listed cycle that is slower than its tags. It was not run to its end. |

@@ -53,3 +53,38 @@ The stages of 3,000 vehicles count only what arrived: 0.9 to 1.4 million of the 
 **Wrong guess.** We expected the surge to own the healthy port's tail. It has only its share of the time.
 
 No speed work was done with this table, since the known wrong answers came first.
+
+## With lines
+
+These are of 95e77211, after [lines](ticks.md), the [seat's core](seat-core.md), the [dense edge](dense-edge.md), [shedding](shedding.md) and [fewer leaders](fewer-leaders.md). Each cell has three runs of 12 s, on 32 cores that ran nothing else. Threads' times come from `/proc`.
+The patch that stamps each stage no longer applies, so **the stages were not measured again**.
+
+| | 3,000 vehicles | 1,500, calm | 1,500, in the surge | The limit |
+|---|---|---|---|---|
+| Decisions on time | 32.4-38.5% | 100, 99.999 and 95.0% of the whole run | | |
+| A decision's age: typical; the slowest 0.1% | not taken; 32-45 s | 12.2-13.3 ms; 30-65 ms | | About 4 ms |
+| Cores in use: nodes, vehicles | 16.8-17.5, 14.1-14.8 | 10.1-10.8, 7.1-7.7 | 12.9-14.2, 9.5-10.2 | 4.9 for 3,000 |
+| µs for a vehicle's tick | | 115-123 | 150-163 | 17. The host has 107 at full size. |
+| Of those: the vehicle | | 48-51 | 63-68 | 9 |
+| The edge | | 19-20 | 24-27 | 8 with the next two |
+| The workers | | 37-41 | 49-53 | |
+| The logs' threads | | 8.5-8.8 | 12-13 | |
+| Datagrams for a tick | | 2.42-2.45 | 3.3-3.4 | 2 |
+| Threads that could run and had no core | | 7-10 | 11-30 | |
+| Takeovers, with no fault | 66-97 at an earlier commit | 0, 0 and 3 | | 0 |
+| Cores withheld by the host | | 0.15, 0.06 and 1.05 | 0.2, 0.4 and 1.5 | |
+
+**The machines are still busy.** A calm tick fell from 162-180 µs to 115, and the design had estimated 56. The full size needs about 35 cores in calm and 45 in the surge. No part is near its estimate: the vehicle takes 48 for 19, and the nodes 67 for 37. The line itself is under 1 µs, and the kernel takes about 30 of the whole.
+
+**The last are last because of the surge and the host together.** The run of 95% lost 73,000 of its 74,000 decisions between 4.5 and 7.3 s, in the surge, while the host withheld a core and a half. The busiest thread is 0.8 full then.
+
+**Overload is gentler, but has a new tail.** Three times as many decisions are on time at full size, but the slowest take over 30 s where they took 4 to 17, and the stop ends as an outage, which it did not before. Real-time threads fill the host, and starve those that make connections. Favouring the latter by `nice` did not cure it.
+
+| `--field --scale 0.5`, in turn where a row has two | On time, three runs | Cores: nodes, vehicles |
+|---|---|---|
+| The lane's window alone; the first lines, with 200 vehicles on a thread and a bug at takeovers | 53-87%; 11-40% | 14-17, 12-14; 18-19, 10-12 |
+| f59e0f14; lines, with 100 on a thread, that bug mended, one thread for fail-safes, and shedding (2049d74d) | 17.6, 81.6, 88.2%; 93.3, 99.95, 100% | 14.0-15.6, 12.0-14.6; 10.2-11.1, 7.8-8.3 |
+
+**Wrong guess.** We expected cheaper ticks to help at once. Their first build was worse than the old path at half size, even in a run with no steal.
+
+**What stands in the way** is cost: a third must go in the surge. The largest parts are the vehicle's own code, the workers' steps with their heirs' replay, and the surge's extra datagram.
