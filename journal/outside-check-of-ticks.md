@@ -70,6 +70,6 @@ Three cases of `python.backlog` once waited in vain for `up` to end, under a loa
 
 - More than nine vehicles, so nothing of overload, of a shared scan for hundreds of seats, or of many watchdogs on one timekeeper.
 - A vehicle with a wrong clock, `expire_after`, a fail-safe's `command`, and new code under roamers.
-- The check of roamers under a sanitizer. It runs only in the ordinary build.
+- More than one run of roamers under each sanitizer. Those two passed, but the tests run it only in the ordinary build.
 - A sink with a gap, real power cuts and separate machines.
 - A restarted roamer's seat counts for up to 100 ms before its readings are taken, and those are not counted as dropped. The check allows that, since the manual says that a new seat promises silence.
