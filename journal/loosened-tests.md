@@ -52,3 +52,7 @@ A model that wrote none of them read every edit to an existing test or fixture u
 | About ten tests that ship code, and are not about trials | They give `--trial=0s`. | A trial now fails if a quarter of a budget is late at its end, which a loaded host can cause. | No assertion on a bill was lost, but fewer tests show sound code passing a trial. |
 | The simulator's hold check | It excuses a new leader's wait for a module that it inherits. That was widened twice after seeds failed. | A shard may have no copy with the module loaded. | Accepted, since the federate's recorded load bounds it. |
 | `outside.code_is_applied_under_faults`, which is new | It runs only without sanitizers. | It needs a quiet host to become healthy. | Noted. |
+
+## With boot marks
+
+`SecondFailure` now waits until every copy is current before its faults. Under the thread sanitizer on a loaded host, it once killed two nodes within a second of their first start, and a shard then waited for the dead one. By the logs' times the survivor's copy had yet to join, which is a stated limit of the [boot mark](boot-mark.md). That was inferred, and not reproduced. The faults and the assertions are unchanged.

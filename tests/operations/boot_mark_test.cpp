@@ -20,6 +20,8 @@ class SecondFailure : public BooksTest {
     Client client = connect();
     const auto publisher = client.publisher();
     charge(*publisher, 1, 10);
+    // A copy that has yet to join would be a third failure.
+    await("every copy", [&] { return copies_are_current(); });
     std::atomic<bool> are_over = false;
     auto charged = std::async(std::launch::async, [&] {
       std::int64_t last = 10;
