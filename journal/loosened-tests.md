@@ -55,4 +55,4 @@ A model that wrote none of them read every edit to an existing test or fixture u
 
 ## With boot marks
 
-`SecondFailure` now waits until every copy is current before its faults. Under the thread sanitizer on a loaded host, it once killed two nodes within a second of their first start, and a shard then waited for the dead one. By the logs' times the survivor's copy had yet to join, which is a stated limit of the [boot mark](boot-mark.md). That was inferred, and not reproduced. The faults and the assertions are unchanged.
+`SecondFailure` now waits until every copy is current before its faults. Under the thread sanitizer on a loaded host, it once killed two nodes within a second of their first start, and a shard then waited for the dead one. By the logs' times the restarted node's copy had yet to join, which is a stated limit of the [boot mark](boot-mark.md). That was inferred, and not reproduced. The faults and the assertions are unchanged, and a second reader found the test as strict on what is promised.
