@@ -55,4 +55,6 @@ A model that wrote none of them read every edit to an existing test or fixture u
 
 ## With boot marks
 
-`SecondFailure` now waits until every copy is current before its faults. Under the thread sanitizer on a loaded host, it once killed two nodes within a second of their first start, and a shard then waited for the dead one. By the logs' times the restarted node's copy had yet to join, which is a stated limit of the [boot mark](boot-mark.md). That was inferred, and not reproduced. The faults and the assertions are unchanged, and a second reader found the test as strict on what is promised.
+`SecondFailure` now waits until every copy is current before its faults. The faults and the assertions are unchanged. A second reader found that the old test could kill a copy before it had joined, for which nothing is promised, and that the new one is as strict on the rest.
+
+**That was a wrong guess at the failure which led to it.** Under the thread sanitizer a shard had waited for the dead node, and it did so again with the wait. No shard had a leader, so the whole file of marks was gone. Another pass of the tests ran in another mount namespace, where this test's folders did not exist, and one of its nodes had swept the file while nobody held its lock. Beside a loop of such starts, five runs of six failed. With a place for marks in each pass, none of six did. The same can happen to containers that share a place, so it is a known issue.
