@@ -73,3 +73,7 @@ Three cases of `python.backlog` once waited in vain for `up` to end, under a loa
 - More than one run of roamers under each sanitizer. Those two passed, but the tests run it only in the ordinary build.
 - A sink with a gap, real power cuts and separate machines.
 - A restarted roamer's seat counts for up to 100 ms before its readings are taken, and those are not counted as dropped. The check allows that, since the manual says that a new seat promises silence.
+
+## A failure that is not traced
+
+`outside.promises_hold_under_faults` failed once at 55b4e04f, beside a build on 24 cores, though it is meant for a quiet host. A sink was given eight commands marked `stale` whose lag did not explain it; the five that were printed lagged by 53 to 93 ms. No other promise was broken, and the error is on the safe side. The same test passed four times that day. The run's folder was in memory and is lost, and the test was not run again.
