@@ -1,6 +1,6 @@
 # Members in the log
 
-**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product does not have it yet. Its restart rule and its rosters are built for [five copies that never change](five-copies.md), and the plan below starts from there.
+**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product has its restart rule and its rosters, for [five copies that never change](five-copies.md), and no changes of members yet.
 
 ## What the model changed
 

@@ -1,68 +1,13 @@
-// Two failures close together, while a client goes on charging.
-
-#include <future>
-
-#include "clients/fixture.hpp"
+#include "operations/second_failure.hpp"
 
 namespace tw::test {
 namespace {
 
 using testing::Not;
 
-class SecondFailure : public BooksTest {
+class SecondFailure : public SecondFailureTest {
  protected:
   SecondFailure() { launch(3); }
-
-  [[nodiscard]] fs::path data(const std::string& node) const { return folder_ / "tagwarden-data" / node; }
-
-  /// Charges are under way throughout, and more follow. Each must be booked once, in order.
-  void expect_exact_books_through(const std::function<void()>& faults) {
-    Client client = connect();
-    const auto publisher = client.publisher();
-    charge(*publisher, 1, 10);
-    // A copy that has yet to join would be a third failure.
-    await("every copy", [&] { return copies_are_current(); });
-    std::atomic<bool> are_over = false;
-    auto charged = std::async(std::launch::async, [&] {
-      std::int64_t last = 10;
-      for (; !are_over; last += 10) charge(*publisher, last + 1, last + 10);
-      charge(*publisher, last + 1, last + 10);
-      return last + 10;
-    });
-    EXPECT_NO_THROW(faults());
-    are_over = true;
-    const std::int64_t last = charged.get();
-    expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, last);
-  }
-
-  void kill_all() {
-    for (Program* node : nodes_) node->signal(SIGKILL);
-    for (Program* node : nodes_) node->exit_code();
-  }
-
-  bool copies_are_current() {
-    Program& status = command({"status", "--json"});
-    return status.exit_code() != 1 && !status.out().empty() &&
-           json::parse(status.out()).value("copies_current", false);
-  }
-
-  void await_report(const std::string& text) {
-    await(text, [&] {
-      Program& status = command({"status"});
-      status.exit_code();
-      return status.out().find(text) != std::string::npos;
-    });
-  }
-
-  /// All lose power, and node 0 stays dead.
-  void cut_power() {
-    kill_all();
-    for (const NodeId node : {0U, 1U, 2U}) lose_boot_marks(node);
-    for (const NodeId node : {1U, 2U}) run_node(node);
-    await_report(
-        "`tagwarden recover --without node0`, if you are sure that nothing on disk was lost on node1 and "
-        "node2");
-  }
 };
 
 TEST_F(SecondFailure, ANodeThatCrashesOnceADeadOnesPlacesAreVacantGoesOn) {
@@ -94,7 +39,10 @@ TEST_F(SecondFailure, AndAllThatAreKilledWithOneThatStaysDead) {
 
 TEST_F(SecondFailure, AfterAPowerCutOneCommandLetsTheRunningNodesGoOn) {
   expect_exact_books_through([&] {
-    cut_power();
+    cut_power(1);
+    await_report(
+        "`tagwarden recover --without node0`, if you are sure that nothing on disk was lost on node1 and "
+        "node2");
     Program& dry = command({"recover", "--without=node0", "--dry-run"});
     EXPECT_EQ(dry.exit_code(), 0) << dry.out();
     EXPECT_THAT(dry.out(), HasSubstr("node1: shards 0, 1"));

@@ -23,7 +23,8 @@ struct Scenario {
 };
 
 inline constexpr std::uint64_t first_cramped_seed = 1'000'000;
-inline constexpr std::uint64_t first_fleet_seed = 5'000'000;  // One in eight of those is cramped too.
+inline constexpr std::uint64_t first_fleet_seed = 5'000'000;        // One in eight of those is cramped too.
+inline constexpr std::uint64_t first_five_copy_seed = 500'000'000;  // One in four of those has a fleet.
 /// From here on, seeds are not cramped, and have nodes to spare, which they lose.
 inline constexpr std::uint64_t first_seed_with_spares = 1'000'000'000;
 /// From here on, nodes are added and retired.

@@ -1,6 +1,6 @@
 /*
- * Members in the log: joint consensus with old and empty disks, for up to five copies. This is the design that is to
- * replace places and vacancies (journal/members-in-the-log.md). The product does not have it yet.
+ * Members in the log: joint consensus with old and empty disks, for up to five copies. The product has rules 2 and 3,
+ * for five copies that never change. The rest is to replace places and vacancies (journal/members-in-the-log.md).
  *
  * The rules:
  *   1. Members take effect as they are appended. A change is a joint entry and then a final one, and each is appended

@@ -38,7 +38,7 @@ class Layouts {
     } else if constexpr (std::is_integral_v<T>) {
       return fmt::format("{}{}", std::is_signed_v<T> ? 'i' : 'u', 8 * sizeof(T));
     } else if constexpr (detail::is_array<T>) {
-      return fmt::format("{}[{}]", add<typename T::value_type>(), std::tuple_size_v<T>);
+      return fmt::format("{}[{}]", add<typename T::value_type>(), stored_elements<T>(format_));
     } else if constexpr (detail::is_a<T, std::vector>) {
       return add<typename T::value_type>() + "[]";
     } else if constexpr (detail::is_a<T, std::optional>) {

@@ -46,7 +46,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--scale", type=number_from(float, 0.001, 50), metavar="X", help="1 is 20,000 federates [1]")
     add("--seed", type=number_from(int, 0, 2**63 - 1), metavar="N", help="of zones, customers and motion [1]")
     add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
-    add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
+    add("--copies", type=int, choices=(1, 2, 3, 5), metavar="N",
+        help="of each shard, at most one a node [3]")
     add("--racks", type=number_from(int, 3, 256), metavar="N", help="deal the nodes into N racks [none]")
     add("--threads", type=number_from(int, 1, 64), metavar="N",
         help="of each node, for shards with deadlines [as the work needs]")

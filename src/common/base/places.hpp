@@ -25,7 +25,11 @@ struct Place {
   friend auto operator<=>(const Place&, const Place&) = default;
 };
 
-using Places = std::array<Place, 3>;
+inline constexpr std::uint32_t max_copies = 5;
+/// Only in a shard of that many does a place become vacant, or get another holder.
+inline constexpr std::uint32_t movable_copies = 3;
+
+using Places = std::array<Place, max_copies>;
 
 inline Places later_of(Places places, const Places& news) {
   for (std::size_t copy = 0; copy < places.size(); ++copy) places[copy] = std::max(places[copy], news[copy]);

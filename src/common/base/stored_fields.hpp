@@ -10,6 +10,8 @@
 // One that format 6 has reshaped names what it was. Earlier data is read as that, and given to `upgraded`:
 //
 //   using UpToFormat5 = old::Snapshot;
+//
+// An array with an element for each of five copies had three before format 6. No other stored array has five.
 
 #include <algorithm>
 
@@ -75,6 +77,11 @@ void for_each_stored_field(T& value, std::uint32_t format, const Visit& visit) {
   });
 }
 
+template <class T>
+constexpr std::size_t stored_elements(std::uint32_t format) {
+  return std::tuple_size_v<T> == 5 && format <= 5 ? 3 : std::tuple_size_v<T>;
+}
+
 /// Fills a struct from what was written in `format`, with a call of `read` for each field of that.
 template <class T, class Read>
 void read_fields(T& value, std::uint32_t format, const Read& read) {
@@ -92,7 +99,9 @@ void read_fields(T& value, std::uint32_t format, const Read& read) {
 /// The earliest format in which `T`, with all that it holds, is as it is now.
 template <class T>
 constexpr std::uint32_t format_of() {
-  if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
+  if constexpr (detail::is_array<T>) {
+    return stored_elements<T>(5) < std::tuple_size_v<T> ? 6 : format_of<typename T::value_type>();
+  } else if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional>) {
     return format_of<typename T::value_type>();
   } else if constexpr (GrownSinceFormatFive<T> || Reshaped<T>) {
     return 6;
@@ -121,6 +130,8 @@ void decode_stored(ByteView& in, T& value, std::uint32_t format) {
       decode_stored(in, value.emplace_back(), format);
   } else if constexpr (detail::is_a<T, std::optional>) {
     if (from_bytes<bool>(take(in, 1))) decode_stored(in, value.emplace(), format);
+  } else if constexpr (detail::is_array<T>) {
+    for (std::size_t at = 0; at < stored_elements<T>(format); ++at) decode_stored(in, value[at], format);
   } else {
     read_fields(value, format, [&](auto& field) { decode_stored(in, field, format); });
   }

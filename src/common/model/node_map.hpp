@@ -61,6 +61,9 @@ inline WorkerAddress holder_of(std::span<const WorkerAddress> planned, const Pla
   return places.at(copy).holder.value_or(planned[copy]);
 }
 
+/// A rack may have two of five copies, since a shard goes on without any two.
+bool has_room_for_five(const Cluster& cluster);
+
 inline bool has_moved(const Places& places) { return !have_same_holders(places, {}); }
 
 }  // namespace tw

@@ -8,8 +8,8 @@ namespace tw::replication {
 
 std::unique_ptr<Consensus> make_consensus(const Settings& settings, storage::Log& log, Send send,
                                           Duration now) {
-  if (settings.copies < 1 || settings.copies > max_copies) {
-    throw Error("a shard has 1 to {} copies, not {}", max_copies, settings.copies);
+  if (settings.copies < 1 || settings.copies > max_copies || settings.copies == 4) {
+    throw Error("a shard has 1, 2, 3 or 5 copies, not {}", settings.copies);
   }
   if (settings.self >= settings.copies)
     throw Error("a shard of {} has no copy {}", settings.copies, settings.self);

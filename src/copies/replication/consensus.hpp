@@ -15,10 +15,9 @@ namespace tw::replication {
 
 /// A position in the shard's list of copies. Copy 0 is the planned leader.
 using CopyId = std::uint32_t;
-inline constexpr std::uint32_t max_copies = std::tuple_size_v<storage::Roster>;
 
 /// Of three copies.
-inline CopyId third_beside(CopyId one, CopyId other) { return max_copies - one - other; }
+inline CopyId third_beside(CopyId one, CopyId other) { return movable_copies - one - other; }
 
 /// How this copy's log came to be, as far as the node can tell.
 enum class Origin : std::uint8_t {
@@ -67,6 +66,10 @@ struct Settings {
   bool may_lead = true;
 
   [[nodiscard]] bool has_heir() const { return heir_wait > Duration{}; }
+  /// How many others make a majority with one copy.
+  [[nodiscard]] std::uint32_t supporters() const { return copies / 2; }
+  /// With more than three copies, one that starts can do without some peer, which then misses its claim.
+  [[nodiscard]] bool has_peers_to_spare() const { return copies > 3; }
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
@@ -101,7 +104,8 @@ struct Status {
 
   /// As a leader sees it: two other copies are current.
   [[nodiscard]] bool can_spare(CopyId copy) const {
-    return current_copies + std::ranges::count(behind, copy) == max_copies;
+    return current_copies + std::ranges::count(behind, copy) == movable_copies &&
+           current_copies + behind.size() == movable_copies;
   }
 };
 
@@ -144,7 +148,7 @@ class Consensus {
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;
-  /// For a leader: what is left on the emptiest disk of the followers that it hears. A commit needs no other.
+  /// For a leader: what is left on the fullest disk that a commit needs, of the followers that it hears.
   [[nodiscard]] virtual std::optional<std::uint64_t> followers_free_bytes() const { return std::nullopt; }
   virtual Index propose(SharedBytes payload, Index needed_from) = 0;
 

@@ -56,7 +56,9 @@ void Election::excuse(CopyId leader) {
 }
 
 void Election::lose(CopyId copy) {
-  if (candidacy_ && candidacy_->supporter.value_or(copy) == copy) candidacy_ = {local_.new_nonce()};
+  // Its vote may be on its way.
+  if (candidacy_ && !make_a_majority(candidacy_->supporters.reset(copy)))
+    candidacy_ = {local_.new_nonce(), candidacy_->supporters};
   if (leader_ != copy) return;
   leader_.reset();
   backed_until_ = suspended_until_ = long_ago;
@@ -78,13 +80,13 @@ void Election::reset() {
 
 void Election::withdraw() {
   candidacy_.reset();
-  seconder_.reset();
+  seconders_.reset();
 }
 
 void Election::set_fetching(bool fetching) {
   if (fetching) {
     candidacy_.reset();
-  } else if (seconder_ && !candidacy_) {
+  } else if (seconders_.any() && !candidacy_) {
     candidacy_ = {local_.new_nonce()};
     ask(*candidacy_, false);
   }
@@ -149,28 +151,32 @@ void Election::on_reply(CopyId from, const VoteReply& reply) {
   if (accusation_ && accusation_->nonce == reply.nonce) {
     // An heir that is as far from the third copy as from the leader would be late too.
     const Duration tolerance = local_.settings().tolerance;
-    if (reply.granted && local_.now() - accusation_->asked_at <= tolerance) accusation_->supporter = from;
-    accuse_at_ = accusation_->asked_at + tolerance / 4;
+    if (reply.granted && local_.now() - accusation_->asked_at <= tolerance) accusation_->supporters.set(from);
+    if (make_a_majority(accusation_->answered.set(from))) accuse_at_ = accusation_->asked_at + tolerance / 4;
   }
   if (canvass_ && reply.offers_log && reply.end > end_of(local_.log())) canvass_->is_offered_a_log = true;
   if (!reply.granted) return;
-  if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
+  if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporters.set(from);
   if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
-  candidacy_->supporter = from;
+  candidacy_->supporters.set(from);
 }
 
 void Election::accuse(CopyId leader) {
-  if (const std::optional<CopyId> supporter = accusation_ ? accusation_->supporter : std::nullopt) {
+  if (const CopySet supporters = accusation_ ? accusation_->supporters : CopySet{};
+      make_a_majority(supporters)) {
     stand(leader_ ? TakeoverCause::leader_late : cause_);
-    seconder_ = supporter;
+    seconders_ = supporters;
     if (cause_ == TakeoverCause::leader_late) lookout_.count_takeover(local_.term());
     return;
   }
   if (local_.has_come(accuse_at_)) {
     accusation_ = {.nonce = local_.new_nonce(), .asked_at = local_.now()};
     accuse_at_ = local_.now() + local_.settings().tolerance;
-    local_.send(third_beside(local_.settings().self, leader),
-                VoteRequest{local_.term() + 1, true, accusation_->nonce, end_of(local_.log()), true});
+    for (const CopyId peer : local_.peers()) {
+      if (peer != leader)
+        local_.send(peer,
+                    VoteRequest{local_.term() + 1, true, accusation_->nonce, end_of(local_.log()), true});
+    }
   }
   local_.wake_at(accuse_at_);
 }
@@ -184,7 +190,9 @@ void Election::stand(TakeoverCause cause) {
   canvass_at_ += local_.random_wait(local_.settings().heartbeat);
 }
 
-bool Election::has_won() const { return candidacy_ && candidacy_->supporter && local_.log().settled(); }
+bool Election::has_won() const {
+  return candidacy_ && make_a_majority(candidacy_->supporters) && local_.log().settled();
+}
 
 void Election::poll(bool eligible, bool warm) {
   const storage::Log& log = local_.log();
@@ -200,12 +208,12 @@ void Election::poll(bool eligible, bool warm) {
   local_.wake_at(timeout_at);
   if (local_.has_come(timeout_at)) {
     leader_.reset();
-    seconder_.reset();
+    seconders_.reset();
     lookout_.stop();
     if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
   }
   if (!eligible) canvass_.reset();
-  if (canvass_ && canvass_->supporter && can_stand_) stand(cause_);
+  if (canvass_ && make_a_majority(canvass_->supporters) && can_stand_) stand(cause_);
   const bool may_accuse =
       is_heir() && can_stand_ && warm && log.settled() && local_.has_come(suspended_until_);
   if (may_accuse && lookout_.accuses()) {
@@ -225,7 +233,7 @@ void Election::ask(Campaign& campaign, bool pre_vote) {
                             pre_vote,
                             campaign.nonce,
                             end_of(local_.log()),
-                            seconder_.has_value(),
+                            seconders_.any(),
                             cause_};
   for (const CopyId peer : local_.peers()) local_.send(peer, request);
   campaign.asked_at = local_.now();

@@ -5,10 +5,10 @@
 namespace tw::replication {
 
 /// Watches the leader, votes, and stands for election. A copy first canvasses (a pre-vote), so one that
-/// cannot win raises nobody's term. With two or three copies, one vote besides its own elects it.
+/// cannot win raises nobody's term. A majority elects it.
 ///
-/// A warm heir need not wait for silence. It stands once the third copy agrees that the leader is late. Votes
-/// follow the same rules for it, so it may first have to fetch the end of that copy's log.
+/// A warm heir need not wait for silence. It stands once a majority agrees that the leader is late. Votes
+/// follow the same rules for it, so it may first have to fetch the end of one of their logs.
 class Election {
  public:
   Election(Local& local, Lookout& lookout) : local_(local), lookout_(lookout) {}
@@ -39,14 +39,14 @@ class Election {
   [[nodiscard]] bool is_heir() const { return heir_ == Heir::receiver; }
   /// Of its last candidacy.
   [[nodiscard]] TakeoverCause cause() const { return cause_; }
-  /// While it stands as the heir: the copy that agreed to that.
-  [[nodiscard]] std::optional<CopyId> seconder() const { return seconder_; }
+  /// While it stands as the heir: the copies that agreed to that.
+  [[nodiscard]] CopySet seconders() const { return seconders_; }
   [[nodiscard]] bool stands_unopposed() const {
-    return seconder_ || (candidacy_ && !canvass_ && cause_ == TakeoverCause::handed_over);
+    return seconders_.any() || (candidacy_ && !canvass_ && cause_ == TakeoverCause::handed_over);
   }
   /// It is to fetch a better log: as the heir, or since the copy that has one cannot stand.
   [[nodiscard]] bool wants_better_log() const {
-    return seconder_ || (canvass_ && canvass_->is_offered_a_log);
+    return seconders_.any() || (canvass_ && canvass_->is_offered_a_log);
   }
   /// It stands in this term, canvasses for the next, or both.
   [[nodiscard]] bool is_campaigning() const { return canvass_ || candidacy_; }
@@ -54,7 +54,8 @@ class Election {
  private:
   struct Campaign {
     Nonce nonce = 0;
-    std::optional<CopyId> supporter;
+    CopySet supporters;
+    CopySet answered;
     Duration asked_at = long_ago;
     bool is_offered_a_log = false;
   };
@@ -66,6 +67,9 @@ class Election {
 
   void follow(CopyId leader);
   void withdraw();
+  [[nodiscard]] bool make_a_majority(CopySet others) const {
+    return others.count() >= local_.settings().supporters();
+  }
   [[nodiscard]] bool seconds(const VoteRequest& request) const;
   void accuse(CopyId leader);
   void on_pre_vote_request(CopyId from, const VoteRequest& request);
@@ -92,7 +96,7 @@ class Election {
   Heir heir_ = Heir::nobody;           // By the last leader's word.
   std::optional<Campaign> accusation_;
   Duration accuse_at_ = long_ago;
-  std::optional<CopyId> seconder_;
+  CopySet seconders_;
   TakeoverCause cause_ = TakeoverCause::no_leader;
 };
 

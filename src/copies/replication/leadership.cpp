@@ -26,16 +26,14 @@ constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
 }  // namespace
 
 Leadership::Leadership(Local& local)
-    : local_(local),
-      supported_at_(local.now()),
-      own_goal_set_at_(local.now()),
-      name_heir_at_(local.now() + settling_time) {
+    : local_(local), own_goal_set_at_(local.now()), name_heir_at_(local.now() + settling_time) {
   for (const CopyId peer : local.peers()) {
     followers_.push_back({.id = peer,
                           .feeder = {local, peer, from_leader},
                           .goal = local.log().last(),
                           .goal_set_at = local.now(),
-                          .unfit_at = local.now()});
+                          .unfit_at = local.now(),
+                          .supported_at = local.now()});
   }
 }
 
@@ -48,7 +46,7 @@ void Leadership::on_ack(CopyId from, const Ack& ack) {
   if (!peer.feeder.on_ack(ack)) return;
   peer.latest = ack;
   if (!ack.counts) return;
-  on_support();
+  on_support(from);
   peer.counted = std::max(peer.counted, ack.synced);
   if (peer.counted >= peer.goal) {
     peer.goal = local_.log().last();
@@ -71,28 +69,35 @@ void Leadership::on_restarted(CopyId copy) {
 void Leadership::suspect(CopyId copy) { follower(copy).feeder.suspect(); }
 
 void Leadership::advance_commit() {
-  Index highest = local_.log().synced();
-  Index on_two_disks = 0;
-  for (const Follower& peer : followers_) {
-    on_two_disks = std::max(on_two_disks, std::min(highest, peer.counted));
-    highest = std::max(highest, peer.counted);
-  }
-  // An entry of an earlier term can still be overwritten while it is on two disks.
-  if (on_two_disks > local_.committed() && local_.log().term_at(on_two_disks) == local_.term()) {
-    local_.commit(on_two_disks);
-  }
+  boost::container::static_vector<Index, max_copies> synced{local_.log().synced()};
+  for (const Follower& peer : followers_) synced.push_back(peer.counted);
+  const Index on_a_majority = reached_by(local_.settings().supporters() + 1, synced);
+  // An entry of an earlier term can still be overwritten while it is on a majority of the disks.
+  if (on_a_majority > local_.committed() && local_.log().term_at(on_a_majority) == local_.term())
+    local_.commit(on_a_majority);
 }
 
 Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
-  const auto stand_in = std::ranges::find_if(
-      followers_, [&](const Follower& other) { return other.id != peer.id && current(other); });
-  if (stand_in == followers_.end()) return Feeder::Pacing::never;
-  const bool second = !current(peer) || peer.id > stand_in->id;
-  return hurried && second && !handover_ ? Feeder::Pacing::always : Feeder::Pacing::once_behind;
+  std::uint32_t stand_ins = 0;
+  std::uint32_t ahead = 0;
+  for (const Follower& other : followers_) {
+    if (other.id == peer.id || !current(other)) continue;
+    ++stand_ins;
+    ahead += other.id < peer.id ? 1 : 0;
+  }
+  if (stand_ins < local_.settings().supporters()) return Feeder::Pacing::never;
+  const bool is_extra = !current(peer) || ahead >= local_.settings().supporters();
+  return hurried && is_extra && !handover_ ? Feeder::Pacing::always : Feeder::Pacing::once_behind;
+}
+
+Duration Leadership::supported_at() const {
+  boost::container::static_vector<Duration, max_copies> times;
+  for (const Follower& peer : followers_) times.push_back(peer.supported_at);
+  return reached_by(local_.settings().supporters(), times);
 }
 
 Duration Leadership::cut_off_at() const {
-  return supported_at_ + cut_off_after * local_.settings().election_timeout + local_.forbearance();
+  return supported_at() + cut_off_after * local_.settings().election_timeout + local_.forbearance();
 }
 
 void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDelays delays) {
@@ -132,10 +137,12 @@ bool Leadership::is_fit_to_lead(const Follower& peer) const {
 
 // Where every host is late, none is worse than the others.
 Lapses Leadership::lapses_beside(const Follower& peer) const {
-  const Follower& other = followers_[&peer == &followers_.front() ? followers_.size() - 1 : 0];
-  if (!current(other)) return own_lapses_;
-  return {std::max(own_lapses_.recent, other.latest.lapses.recent),
-          std::max(own_lapses_.all, other.latest.lapses.all)};
+  Lapses most = own_lapses_;
+  for (const Follower& other : followers_) {
+    if (&other == &peer || !current(other)) continue;
+    most = {std::max(most.recent, other.latest.lapses.recent), std::max(most.all, other.latest.lapses.all)};
+  }
+  return most;
 }
 
 bool Leadership::limps(const Follower& peer) const {
@@ -233,12 +240,12 @@ void Leadership::continue_handover() {
 bool Leadership::accepts_proposals() const { return !handover_ && !overloaded(); }
 
 std::optional<std::uint64_t> Leadership::followers_free_bytes() const {
-  std::optional<std::uint64_t> most;
+  boost::container::static_vector<std::uint64_t, max_copies> free;
   for (const Follower& peer : followers_) {
-    if (peer.latest.counts && peer.feeder.responsive())
-      most = std::max(most.value_or(0), peer.latest.free_bytes);
+    if (peer.latest.counts && peer.feeder.responsive()) free.push_back(peer.latest.free_bytes);
   }
-  return most;
+  if (free.empty()) return std::nullopt;
+  return reached_by(std::min<std::size_t>(local_.settings().supporters(), free.size()), free);
 }
 
 Status Leadership::status() const {

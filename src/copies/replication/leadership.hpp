@@ -14,14 +14,14 @@ class Leadership {
 
   void on_ack(CopyId from, const Ack& ack);
   /// A follower that counts has shown that it is alive.
-  void on_support() { supported_at_ = local_.now(); }
+  void on_support(CopyId from) { follower(from).supported_at = local_.now(); }
   void on_restarted(CopyId copy);
   void suspect(CopyId copy);
   Vacating& vacating() { return vacating_; }
   /// Not once it is cut off.
   void poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDelays delays);
 
-  /// It has heard no follower for so long that it must step down.
+  /// It has heard no majority for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
   [[nodiscard]] bool accepts_proposals() const;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const;
@@ -37,7 +37,8 @@ class Leadership {
     Duration caught_up_at = long_ago;
     Index goal = 0;
     Duration goal_set_at{};
-    Duration unfit_at{};  // When it was last seen unfit to lead.
+    Duration unfit_at{};      // When it was last seen unfit to lead.
+    Duration supported_at{};  // When it was last heard, and counted.
     bool has_restarted = false;
   };
   struct Handover {
@@ -52,6 +53,8 @@ class Leadership {
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] std::optional<Vacating::Partner> only_partner() const;
   [[nodiscard]] bool overloaded() const;
+  /// By a majority.
+  [[nodiscard]] Duration supported_at() const;
   [[nodiscard]] Duration cut_off_at() const;
   [[nodiscard]] bool is_fit_to_lead(const Follower& peer) const;
   [[nodiscard]] const Follower* successor(bool retiring) const;
@@ -68,8 +71,7 @@ class Leadership {
 
   Local& local_;
   std::vector<Follower> followers_;
-  Duration supported_at_;  // When a follower that counts was last heard.
-  Index own_goal_ = 0;     // For this copy's disk to sync.
+  Index own_goal_ = 0;  // For this copy's disk to sync.
   Duration own_goal_set_at_;
   Duration own_caught_up_at_ = own_goal_set_at_;
   std::optional<Handover> handover_;

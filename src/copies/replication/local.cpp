@@ -14,13 +14,6 @@ constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
 /// Each copy asks for the ends of all logs, and a running one's moves on.
 constexpr std::size_t stamps_remembered = 32;
 
-void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) {
-  for (const StartNumber start : starts) {
-    if (std::ranges::count(to, start) == 0) to.push_back(start);
-  }
-  if (to.size() > storage::starts_kept) to.erase(to.begin(), to.end() - storage::starts_kept);
-}
-
 }  // namespace
 
 Local::Local(const Settings& settings, storage::Log& log, Send send, Duration now)
@@ -37,8 +30,19 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
   if (const Term latest = end_of(log).term; latest > term()) save_vote(latest, settings.self);
 }
 
+void Local::add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) const {
+  for (const StartNumber start : starts) {
+    if (std::ranges::count(to, start) == 0) to.push_back(start);
+  }
+  const auto kept = static_cast<std::ptrdiff_t>(storage::starts_kept_among(settings_.copies));
+  if (std::ssize(to) > kept) to.erase(to.begin(), to.end() - kept);
+}
+
 void Local::send(CopyId to, Message message, const SharedBytes& body) {
   if (StartNumber* const start = start_of(message)) *start = start_;
+  if (std::optional<Roster>* const told = roster_of(message);
+      told != nullptr && start_ != 0 && settings_.has_peers_to_spare())
+    *told = roster();
   write_message(head_, message);
   send_(to, head_, body);
 }

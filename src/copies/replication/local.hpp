@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <boost/container/static_vector.hpp>
 #include <random>
 #include <utility>
@@ -31,6 +32,16 @@ inline bool is_vacant(const Places& places, const Roster& roster, CopyId copy) {
 
 /// Earlier than any timer cares about, yet safe to subtract from.
 inline constexpr Duration long_ago = -forever / 4;
+
+using CopySet = std::bitset<max_copies>;
+
+/// The greatest value that at least `count` of them reach. There are that many.
+template <class T>
+T reached_by(std::size_t count, boost::container::static_vector<T, max_copies> values) {
+  const auto nth = values.begin() + static_cast<std::ptrdiff_t>(count - 1);
+  std::ranges::nth_element(values, nth, std::greater{});
+  return *nth;
+}
 
 /// The bytes of catch-up that the owner has spare time for.
 struct CatchUpAllowance {
@@ -165,6 +176,7 @@ class Local {
 
   void save(const storage::Ballot& ballot);
   std::optional<EntryStamp> read_stamp(Index index);
+  void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) const;
   void note_cut(Index kept);
   void save_with_starts(storage::Ballot ballot);
 

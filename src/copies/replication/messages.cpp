@@ -26,15 +26,20 @@ bool possible(const Append& append) {
          append.next_within <= std::chrono::hours{1};
 }
 
+bool possible(const std::optional<Roster>& roster) {
+  return !roster || std::ranges::max(*roster) < largest_number;
+}
+
 bool possible(const Message& message) {
   return std::visit(
       Overloaded{
           [](const Append& append) { return possible(append); },
           [](const Ack& ack) {
-            return ack.synced <= ack.received && possible(ack.resend_after.value_or(Position{}), ack.term);
+            return ack.synced <= ack.received && possible(ack.resend_after.value_or(Position{}), ack.term) &&
+                   possible(ack.roster);
           },
           [](const VoteRequest& request) { return possible(request.end, request.term); },
-          [](const VoteReply& reply) { return possible(reply.end, reply.term); },
+          [](const VoteReply& reply) { return possible(reply.end, reply.term) && possible(reply.roster); },
           [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
           [](const Report& report) {
             return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
@@ -74,6 +79,12 @@ StartNumber* start_of(Message& message) {
         return nullptr;
       },
       message);
+}
+
+std::optional<Roster>* roster_of(Message& message) {
+  if (auto* ack = std::get_if<Ack>(&message)) return &ack->roster;
+  auto* reply = std::get_if<VoteReply>(&message);
+  return reply != nullptr ? &reply->roster : nullptr;
 }
 
 Message take_message(ByteView& bytes) {

@@ -78,6 +78,7 @@ struct Ack {
   std::uint64_t free_bytes = 0;  // On its disk.
   Duration stamp{};
   Lapses lapses{};
+  std::optional<Roster> roster{};  // See `roster_of`.
   StartNumber start = 0;
 };
 
@@ -97,6 +98,7 @@ struct VoteReply {
   bool granted = false;
   Position end;
   bool offers_log = false;  // The sender has no leader and cannot stand, so its log is for others to fetch.
+  std::optional<Roster> roster{};
   StartNumber start = 0;
 };
 
@@ -190,6 +192,10 @@ bool is_sign_of_life(ByteView head);
 
 /// Null if that kind of message has none.
 StartNumber* start_of(Message& message);
+
+/// Null if that kind of message has none. Among five copies, the receiver may be the one peer that missed a
+/// claim. It would then count a promise that a lost disk has forgotten, unless each later promise told it.
+std::optional<Roster>* roster_of(Message& message);
 
 /// Takes a message from the front of `bytes`, leaving its body. Throws DecodeError.
 Message take_message(ByteView& bytes);

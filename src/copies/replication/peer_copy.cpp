@@ -36,7 +36,8 @@ void PeerCopy::begin_recovery() {
 
 void PeerCopy::finish_recovery() {
   invariant(is<Recovery>() && as<Recovery>().is_done(), "a copy votes only once it has recovered");
-  for (const CopyId peer : local_.peers()) missed_claim_[peer] = as<Recovery>().leaves_out(peer);
+  for (const CopyId peer : local_.peers())
+    missed_claim_[peer] = local_.settings().copies == movable_copies && as<Recovery>().leaves_out(peer);
   doubt_.reset();
   role_.emplace<Voter>();
   if (disk_ != DiskState::vouched) disk_ = DiskState::used;  // Two empty disks may still need the vouch.
@@ -177,6 +178,8 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
     learn_of_start(from, *start, std::nullopt);
     if (*start != 0) missed_claim_[from] = false;
   }
+  if (const std::optional<Roster>* roster = roster_of(head); roster != nullptr && *roster && trusts_rosters())
+    learn_of_roster(from, **roster);
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
                         [&](const auto& other) { on(from, other); }},
@@ -220,11 +223,19 @@ void PeerCopy::learn_of_places(const Places& places) {
 }
 
 void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started) {
+  if (start == local_.roster()[copy] && started)
+    started_[copy] = started;  // Another peer's word may come first.
   if (start <= local_.roster()[copy]) return;
   started_[copy] = started;
   local_.save_in_roster(copy, start);
   void_word_of(copy);
   if (is<Recovery>()) as<Recovery>().start_over();
+}
+
+void PeerCopy::learn_of_roster(CopyId from, const Roster& roster) {
+  for (const CopyId peer : local_.peers()) {
+    if (peer != from) learn_of_start(peer, roster[peer], std::nullopt);
+  }
 }
 
 void PeerCopy::void_word_of(CopyId copy) {
@@ -304,7 +315,7 @@ void PeerCopy::on(CopyId from, const SignOfLife& sign) {
     election_.excuse(from);
     local_.send(from, SignOfLife{term()});
   } else if (sign.start != 0) {
-    as<Leadership>().on_support();
+    as<Leadership>().on_support(from);
   }
 }
 
@@ -327,7 +338,7 @@ void PeerCopy::on(CopyId from, const VoteRequest& request) {
 void PeerCopy::on(CopyId from, const VoteReply& reply) {
   adopt(reply.term);
   // An heir does not fetch from the late leader.
-  if (election_.seconder().value_or(from) == from) pulls_.saw(from, reply.end);
+  if (election_.seconders().none() || election_.seconders()[from]) pulls_.saw(from, reply.end);
   election_.on_reply(from, reply);
 }
 

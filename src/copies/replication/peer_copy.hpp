@@ -8,8 +8,8 @@
 
 namespace tw::replication {
 
-/// Consensus for one of two or three copies. It keeps the term and the role, and routes each message to the
-/// part that deals with it.
+/// Consensus for one of two, three or five copies. It keeps the term and the role, and routes each message to
+/// the part that deals with it.
 class PeerCopy final : public Consensus {
  public:
   PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now);
@@ -110,6 +110,7 @@ class PeerCopy final : public Consensus {
   /// Whether that process has joined though its place is vacant.
   [[nodiscard]] bool skips_claim(CopyId copy, StartNumber start) const;
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
+  void learn_of_roster(CopyId from, const Roster& roster);
   void learn_of_places(const Places& places);
   /// Whether the holder that it hears is the one that its disk names.
   [[nodiscard]] bool is_named(CopyId copy) const;

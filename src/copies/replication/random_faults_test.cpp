@@ -18,13 +18,14 @@ std::uint64_t number_from_environment(const char* name, std::uint64_t otherwise)
 // TAGWARDEN_FIRST_SEED and TAGWARDEN_SEEDS repeat a failure, or make a longer run.
 sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count,
                      sim::Repairs repairs = sim::Repairs::usual, sim::Heirs heirs = sim::Heirs::off,
-                     sim::Hosts hosts = sim::Hosts::lose_power) {
+                     sim::Hosts hosts = sim::Hosts::lose_power,
+                     sim::Copies copies = sim::Copies::two_or_three) {
   const std::uint64_t first = number_from_environment("TAGWARDEN_FIRST_SEED", 1);
   const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", usual_count);
   sim::Tally all;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const sim::Tally one = sim::run_random_faults(seed, backups, repairs, heirs, hosts);
+      const sim::Tally one = sim::run_random_faults(seed, backups, repairs, heirs, hosts, copies);
       all.committed_under_faults += one.committed_under_faults;
       all.restores_from_benches += one.restores_from_benches;
       all.refills += one.refills;
@@ -84,6 +85,25 @@ TEST(RandomFaults, NorWhenBootMarksMeetOldAndTriedDisks) {
 TEST(RandomFaults, NorWhenBootMarksMeetVacancies) {
   EXPECT_GT(run_seeds(sim::Backups::untouched, 400, sim::Repairs::quick, sim::Heirs::off, sim::Hosts::stay_up)
                 .moves,
+            0);
+}
+
+TEST(RandomFaults, NorAmongFiveCopies) {
+  run_seeds(sim::Backups::untouched, 400, sim::Repairs::usual, sim::Heirs::off, sim::Hosts::lose_power,
+            sim::Copies::five);
+}
+
+TEST(RandomFaults, NorAmongFiveWithHeirsAndBootMarks) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 200, sim::Repairs::usual, sim::Heirs::on, sim::Hosts::stay_up,
+                      sim::Copies::five)
+                .heirs_requests,
+            0);
+}
+
+TEST(RandomFaults, NorAmongFiveWithDisksFromABench) {
+  EXPECT_GT(run_seeds(sim::Backups::tried_out, 300, sim::Repairs::usual, sim::Heirs::off, sim::Hosts::stay_up,
+                      sim::Copies::five)
+                .restores_from_benches,
             0);
 }
 

@@ -92,13 +92,13 @@ bool Recovery::is_known_to_be_old() const {
 }
 
 bool Recovery::has_only_log(CopyId peer) const {
-  if (!empty(disk_) || local_.settings().copies < max_copies) return false;
+  if (!empty(disk_) || local_.settings().copies != movable_copies) return false;
   const std::optional<Report>& third = peers_[third_beside(local_.settings().self, peer)].latest;
   return third && empty(third->disk);
 }
 
 std::optional<CopyId> Recovery::surely_vacant() const {
-  if (local_.settings().copies < max_copies) return std::nullopt;
+  if (local_.settings().copies != movable_copies) return std::nullopt;
   const auto has_joined = [&](CopyId peer) { return peers_[peer].latest && peers_[peer].latest->start != 0; };
   for (const CopyId peer : local_.peers()) {
     const CopyId third = third_beside(local_.settings().self, peer);
@@ -205,6 +205,7 @@ void Recovery::judge() {
       disks[peer] = {report->end,           report->wrote_as, held_[peer].starts, report->stamps,
                      report->is_accepted(), report->places,   report->endings};
   }
+  if (local_.settings().has_peers_to_spare()) return choose_peers(disks);
   // The disk of a vacant place may be a witness, but it has missed the later starts, and so is no objection.
   const std::optional<CopyId> vacant = seemingly_vacant();
   if (vacant && disks[*vacant] && !disputes_its_vacancy(disks, *vacant)) {
@@ -248,6 +249,31 @@ bool Recovery::is_trusted(CopyId copy) const {
 void Recovery::excuse(std::optional<CopyId> peer) {
   Local::Peers needed;
   std::ranges::remove_copy(local_.peers(), std::back_inserter(needed), peer.value_or(none));
+  rely_on(needed);
+}
+
+// Another choice means another target, so one is kept for as long as those peers answer.
+void Recovery::choose_peers(const Disks& disks) {
+  const std::size_t enough = local_.settings().supporters() + 1;
+  Local::Peers sound;
+  if (std::ranges::count_if(local_.peers(), [&](CopyId peer) { return disks[peer].has_value(); }) >= enough) {
+    give_verdicts(disks);
+    std::ranges::copy_if(local_.peers(), std::back_inserter(sound), [&](CopyId peer) {
+      return counts(peer) && !empty(peers_[peer].latest->disk) &&
+             !local_.has_come(peers_[peer].answered_at + local_.settings().election_timeout);
+    });
+  }
+  if (sound.size() < enough || empty(disk_) || !counts(local_.settings().self)) {
+    if (!target()) rely_on(local_.peers());
+  } else if (!std::ranges::includes(sound, needed_)) {
+    rely_on(sound);
+  }
+  if (std::ranges::all_of(needed_, [&](CopyId peer) { return disks[peer].has_value(); })) return;
+  verdicts_.reset();
+  refusal_.reset();
+}
+
+void Recovery::rely_on(const Local::Peers& needed) {
   if (needed.size() > needed_.size() || (needed.size() == needed_.size() && needed != needed_)) {
     shut_out_.reset();
     for (Peer& each : peers_) each.least_end.reset();
@@ -257,7 +283,11 @@ void Recovery::excuse(std::optional<CopyId> peer) {
 
 Starts Recovery::writers_that_count(std::size_t most) const {
   Starts writers;
-  if (needed_.size() < local_.peers().size()) {
+  if (local_.settings().has_peers_to_spare()) {
+    for (const CopyId peer : local_.peers()) {
+      if (leaves_out(peer)) writers[peer] = earlier_writers(peer);
+    }
+  } else if (needed_.size() < local_.peers().size()) {
     // A disk on which the vacancy stands has heard of no start for that place since, here or elsewhere.
     const CopyId self = local_.settings().self;
     const CopyId partner = needed_.front();
@@ -277,13 +307,17 @@ Starts Recovery::writers_that_count(std::size_t most) const {
   return writers;
 }
 
-std::vector<StartNumber> Recovery::earlier_writers() const {
-  if (std::ranges::count_if(needed_, [&](CopyId peer) { return counts(peer); }) < 2) return {};
-  const CopyId self = local_.settings().self;
-  std::vector<StartNumber> writers = held_[needed_.front()].starts[self];
-  std::erase_if(writers, [&](StartNumber start) {
-    return std::ranges::count(held_[needed_.back()].starts[self], start) == 0;
-  });
+std::vector<StartNumber> Recovery::earlier_writers(CopyId copy) const {
+  std::vector<StartNumber> told;
+  if (copy != local_.settings().self) told = local_.starts()[copy];
+  for (const CopyId peer : needed_) {
+    if (counts(peer)) std::ranges::copy(held_[peer].starts[copy], std::back_inserter(told));
+  }
+  std::vector<StartNumber> writers;
+  for (const StartNumber start : told) {
+    if (std::ranges::count(told, start) > 1 && std::ranges::count(writers, start) == 0)
+      writers.push_back(start);
+  }
   return writers;
 }
 
@@ -336,7 +370,8 @@ void Recovery::begin_catching_up() {
   shut_out_ = hello_.round;
 }
 
-// A confirmed entry was on two disks. The first of those to join finds the other as it started.
+// A confirmed entry was on a majority of the disks. The first of those to join finds the others as they
+// started.
 bool Recovery::may_have_lost_a_write() const {
   int torn = local_.log().ballot().is_torn ? 1 : 0;
   int lost = torn == 0 && empty(disk_) && !is_newcomer_ ? 1 : 0;
@@ -345,7 +380,9 @@ bool Recovery::may_have_lost_a_write() const {
     torn += report.is_torn ? 1 : 0;
     lost += !report.is_torn && ((empty(report.disk) && !report.is_newcomer) || !counts(peer)) ? 1 : 0;
   }
-  return torn > 0 && torn + lost > 1;
+  if (local_.settings().has_peers_to_spare())
+    lost += static_cast<int>(local_.peers().size() - needed_.size());
+  return torn > 0 && std::cmp_greater(torn + lost, local_.settings().supporters());
 }
 
 void Recovery::begin_joining() {
@@ -353,7 +390,7 @@ void Recovery::begin_joining() {
   stage_ = Stage::joining;
   // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
   local_.keep_only_starts(writers_that_count(storage::starts_kept));
-  local_.inherit_own_starts(earlier_writers());
+  local_.inherit_own_starts(earlier_writers(local_.settings().self));
   if (std::ranges::any_of(needed_,
                           [&](CopyId peer) { return counts(peer) && peers_[peer].latest->is_original; }))
     local_.become_original();
@@ -434,7 +471,7 @@ bool Recovery::too_many_empty() const {
     if (report->disk == DiskState::vouched) return false;
     if (empty(report->disk) && !report->is_newcomer) ++count;
   }
-  return count > 1;
+  return std::cmp_greater(count, local_.settings().supporters());
 }
 
 // Setting a log aside loses a disk, and only one may be lost at a time. Of two such logs, the first goes
@@ -450,9 +487,8 @@ bool Recovery::must_claim() const {
   const auto has_closed_it = [&](const Peer& peer) {
     return peer.latest && is_closed(peer.latest->places, peer.latest->roster, local_.settings().self);
   };
-  return local_.settings().copies == max_copies &&
-         (disk_ == DiskState::vouched || local_.has_unfinished_claim() ||
-          std::ranges::any_of(peers_, has_closed_it));
+  return local_.settings().copies > 2 && (disk_ == DiskState::vouched || local_.has_unfinished_claim() ||
+                                          std::ranges::any_of(peers_, has_closed_it));
 }
 
 bool Recovery::is_outdated() const {
@@ -467,9 +503,11 @@ bool Recovery::is_outdated() const {
 // A new start is better, since it shuts out rivals. So the third gets time, and a vacancy goes its own way.
 bool Recovery::may_resume() const {
   const Duration patience = local_.usual_election_timeout();
-  const auto has_answered = [](const Peer& peer) { return peer.latest.has_value(); };
-  return local_.marker().holds() && local_.settings().copies == max_copies &&
-         std::ranges::count_if(peers_, has_answered) == 1 && local_.has_come(first_answer_at_ + patience) &&
+  const auto answers =
+      std::ranges::count_if(peers_, [](const Peer& peer) { return peer.latest.has_value(); });
+  return local_.marker().holds() && local_.settings().copies > 2 &&
+         std::cmp_greater_equal(answers, local_.settings().supporters()) &&
+         answers < std::ssize(local_.peers()) && !verdicts_ && local_.has_come(first_answer_at_ + patience) &&
          !seemingly_vacant() && have_same_holders(heard_, local_.places()) && !must_claim() && !is_outdated();
 }
 
@@ -482,10 +520,11 @@ Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
   if (rounds_with_too_many_empty_ > 1) {
-    return {
-        empty(disk_) ? Role::halted : Role::recovering, 0,
-        "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
-        "disk that remains"};
+    return {empty(disk_) ? Role::halted : Role::recovering, 0,
+            fmt::format("{} of the shard's disks are empty, so saved messages may be lost: bring one back, "
+                        "or vouch for a "
+                        "disk that remains",
+                        local_.settings().has_peers_to_spare() ? "most" : "two")};
   }
   const LogVerdict own = verdicts_ ? (*verdicts_)[local_.settings().self] : LogVerdict::counts;
   if (refusal_ && rounds_with_a_refusal_ > 1)
@@ -512,7 +551,9 @@ Status Recovery::status() const {
   status.needs_all_copies = !awaits_vouch();
   if (empty(disk_)) return status;
   if (must_claim()) {
-    status.detail += ", since it needs both other copies to take its place";
+    status.detail += local_.settings().has_peers_to_spare()
+                         ? ", since its last start was cut short"
+                         : ", since it needs both other copies to take its place";
   } else if (is_outdated()) {
     status.detail += ", since its disk is older than its last run";
   } else if (awaits_vouch()) {

@@ -17,6 +17,9 @@
 // A peer whose place is vacant is left out of all three (vacancy.hpp). If one is silent before that, a copy
 // whose host can tell that its disk is current goes on under its last start instead (boot_mark.hpp).
 //
+// Of five copies, any three others will do, since they meet every majority. Each disk among them that is
+// empty or does not count, and its own too, takes one more. tests/spin/members.pml is the model.
+//
 // A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
 #include <array>
@@ -100,6 +103,9 @@ class Recovery {
   void forget_fruitless_hearsay();
   void give_verdicts(const Disks& disks);
   void excuse(std::optional<CopyId> peer);
+  /// Of five copies.
+  void choose_peers(const Disks& disks);
+  void rely_on(const Local::Peers& needed);
   /// By a peer that has joined. A claim that it lacks has never counted, whichever other disk has it.
   [[nodiscard]] std::optional<CopyId> surely_vacant() const;
   /// Failing that, by every disk that has answered, whether or not it counts.
@@ -128,8 +134,8 @@ class Recovery {
   [[nodiscard]] StampPlaces stamps_wanted() const;
   /// For each peer whose log counts: up to `most` of its last writers, and the start that will be the next.
   [[nodiscard]] Starts writers_that_count(std::size_t most) const;
-  /// The starts of this copy that both peers know. One peer alone may have heard of some elsewhere.
-  [[nodiscard]] std::vector<StartNumber> earlier_writers() const;
+  /// The starts of that copy that two other disks know. One alone may have heard of some elsewhere.
+  [[nodiscard]] std::vector<StartNumber> earlier_writers(CopyId copy) const;
   [[nodiscard]] bool has_stored_claim(CopyId peer) const;
   [[nodiscard]] bool can_be_spared() const;
   [[nodiscard]] bool caught_up() const;
@@ -145,7 +151,7 @@ class Recovery {
   Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.
   Places heard_ = local_.places();
-  Local::Peers needed_ = local_.peers();  // All but one that is excused.
+  Local::Peers needed_ = local_.peers();  // All but one that it can do without.
   Duration heard_at_{};                   // Of another holder.
   bool is_newcomer_ = false;
   Duration asked_at_ = long_ago;

@@ -14,7 +14,7 @@ bool Vacating::is_on_both_disks(CopyId copy) const {
 }
 
 void Vacating::poll(std::optional<Partner> partner) {
-  if (!partner || local_.settings().copies != max_copies) return;
+  if (!partner || local_.settings().copies != movable_copies) return;
   const CopyId absent = third_beside(local_.settings().self, partner->id);
   const auto stage = [&] { return local_.places()[absent].stage; };
   if (stage() == Place::Stage::open && silence_of(absent) >= local_.settings().vacate_after) close(absent);

@@ -62,7 +62,7 @@ class Vacating {
   Duration began_;  // Or when it last named a holder.
   std::array<std::optional<Places>, max_copies> stored_by_;
   std::optional<Closure> closure_;
-  std::array<Duration, max_copies> kept_out_until_{long_ago, long_ago, long_ago};
+  std::array<Duration, max_copies> kept_out_until_{long_ago, long_ago, long_ago, long_ago, long_ago};
   Duration told_at_ = long_ago;
 };
 

@@ -148,7 +148,13 @@ TEST_F(Vacancies, OneThatAnEarlierReleaseStoredMayHaveEndedThoughItsDiskIsVouche
   group.run(20ms);
   MemoryLog::Image stale = log(0).disk();
   Bytes ballot;
-  for_each_stored_field(stale.ballot, 4, [&](const auto& field) { encode(ballot, field); });
+  for_each_stored_field(stale.ballot, 4, [&]<class Field>(const Field& field) {
+    if constexpr (tw::detail::is_array<Field>) {
+      for (std::size_t at = 0; at < stored_elements<Field>(4); ++at) encode(ballot, field[at]);
+    } else {
+      encode(ballot, field);
+    }
+  });
   stale.ballot = from_stored<storage::Ballot>(ballot, 4, "the ballot");
   // A vouch ended it there with no word to copy 0. Here copy 0 forgets that word.
   group.start(2, Origin::restarted);

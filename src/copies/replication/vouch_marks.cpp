@@ -3,6 +3,7 @@
 namespace tw::replication {
 
 void VouchMarks::make() {
+  witnesses_.reset();
   local_.choose_own_start(count_of(local_.roster()[local_.settings().self]) + 1);
   for (const CopyId peer : local_.peers()) is_untold_[peer] = true;
 }
@@ -13,7 +14,7 @@ void VouchMarks::on_message(CopyId from, const Vouched& vouched) {
     unanswered_[from] = vouched.mark;
   } else if (vouched.mark == local_.own_start()) {
     is_untold_[from] = false;
-    is_witnessed_ = true;
+    witnesses_.set(from);
     // That peer may have started while this place was vacant, with only the third for a witness.
     if (vouched.start != 0) local_.witness(from, vouched.start);
   }

@@ -5,8 +5,8 @@
 namespace tw::replication {
 
 /// A process that is vouched for claims no start, since that would let an old host shut out its replacement.
-/// It has a random mark witnessed instead. One peer is enough to go on, and the other is told when it is
-/// back.
+/// It has a random mark witnessed instead. A majority is enough to go on, and the others are told when they
+/// are back.
 class VouchMarks {
  public:
   explicit VouchMarks(Local& local) : local_(local) {}
@@ -19,11 +19,11 @@ class VouchMarks {
   /// Tells the peers whose marks have been stored.
   void answer();
   void poll();
-  [[nodiscard]] bool is_witnessed() const { return is_witnessed_; }
+  [[nodiscard]] bool is_witnessed() const { return witnesses_.count() >= local_.settings().supporters(); }
 
  private:
   Local& local_;
-  bool is_witnessed_ = false;
+  CopySet witnesses_;
   std::array<bool, max_copies> is_untold_{};
   std::array<StartNumber, max_copies> unanswered_{};  // Peers' marks that are on their way to the disk.
   Duration told_at_ = long_ago;

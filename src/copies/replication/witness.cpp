@@ -27,10 +27,17 @@ bool knows_writer(const Disks& disks, CopyId witness, CopyId copy) {
          std::ranges::count(disks[witness]->starts[copy], disks[copy]->wrote_as) > 0;
 }
 
+/// Among five copies it is usual for some to have missed each other's starts, so that shows nothing.
+bool are_three(const Disks& disks) {
+  const auto is_at_hand = [](const auto& disk) { return disk.has_value(); };
+  return std::ranges::none_of(disks.begin() + movable_copies, disks.end(), is_at_hand);
+}
+
 /// Whether the other two have run on together, unknown to this disk, beside an earlier snapshot of it.
 bool were_tried_with_its_snapshot(const Disks& disks, CopyId copy) {
+  if (!are_three(disks)) return false;
   const Evidence& disk = *disks[copy];
-  const CopyId one = (copy + 1) % max_copies;
+  const CopyId one = (copy + 1) % movable_copies;
   const CopyId other = third_beside(copy, one);
   const auto knows_a_shorter_log = [&](const Evidence& peer) {
     return std::ranges::any_of(peer.endings[copy], [&](const storage::Ending& ending) {
@@ -48,6 +55,7 @@ bool witnesses(const Disks& disks, CopyId witness, CopyId copy) {
 
 /// Whether the third log is known to count, though it and these two know nothing of each other's last runs.
 bool are_of_another_history(const Disks& disks, CopyId one, CopyId other) {
+  if (!are_three(disks)) return false;
   const CopyId third = third_beside(one, other);
   const auto is_stranger = [&](CopyId copy) {
     return !disks[copy]->is_accepted && disks[copy]->wrote_as != 0 && !witnesses(disks, copy, third) &&

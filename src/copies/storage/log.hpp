@@ -28,10 +28,12 @@ struct Entry {
 /// Tells a copy's processes apart, a later start by a higher number. Zero for none.
 using StartNumber = std::uint64_t;
 /// For each of a shard's copies, the latest start that is known.
-using Roster = std::array<StartNumber, 3>;
+using Roster = std::array<StartNumber, max_copies>;
 /// For each of a shard's copies, the last `starts_kept` starts that this disk is a witness of, oldest first.
-using Starts = std::array<std::vector<StartNumber>, 3>;
+using Starts = std::array<std::vector<StartNumber>, max_copies>;
 inline constexpr std::size_t starts_kept = 128;
+/// For a shard of that many copies. No more fit in the state file.
+constexpr std::size_t starts_kept_among(std::uint32_t copies) { return copies > 3 ? 60 : starts_kept; }
 
 /// Names an entry. Two logs that hold the same position are the same up to it, and of two logs the one that
 /// ends at the greater position is the better.
@@ -48,7 +50,7 @@ struct Ending {
   friend bool operator==(const Ending&, const Ending&) = default;
 };
 /// For each of a shard's copies, the last `endings_kept` that this disk was told of, oldest first.
-using Endings = std::array<std::vector<Ending>, 3>;
+using Endings = std::array<std::vector<Ending>, max_copies>;
 inline constexpr std::size_t endings_kept = 8;  // No more fit in the state file.
 
 /// What a copy remembers beside its entries.

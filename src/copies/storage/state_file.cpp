@@ -8,8 +8,14 @@ namespace {
 constexpr std::size_t slot_count = 3;
 constexpr std::size_t mark_slot = 2;
 constexpr std::size_t min_slot_bytes = 4096;
-constexpr std::size_t bytes_for_each_copy = starts_kept * sizeof(StartNumber) + endings_kept * sizeof(Ending);
-static_assert(std::tuple_size_v<Starts> * bytes_for_each_copy + 384 <= min_slot_bytes);
+
+constexpr bool fits_its_slot(std::uint32_t copies) {
+  constexpr std::size_t all_else = 432;
+  return copies * (starts_kept_among(copies) * sizeof(StartNumber) + endings_kept * sizeof(Ending)) +
+             all_else <=
+         min_slot_bytes;
+}
+static_assert(fits_its_slot(3) && fits_its_slot(max_copies));
 
 }  // namespace
 

@@ -9,6 +9,7 @@
 #include "config/load.hpp"
 #include "config/read_file.hpp"
 #include "config/section.hpp"
+#include "model/node_map.hpp"
 
 namespace tw::config {
 namespace {
@@ -109,6 +110,8 @@ LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& 
   } else {
     cluster.nodes = read_nodes(nodes);
     check_racks(cluster.nodes, root);
+    if (cluster.copies == 5 && cluster.nodes.size() >= 5 && !has_room_for_five(cluster))
+      root.error("copies", "a rack holds at most two of five copies, and these racks have room for fewer");
   }
   if (problems.any()) return {.problems = problems.list()};
   return {.cluster = std::move(cluster)};

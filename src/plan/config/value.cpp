@@ -128,7 +128,11 @@ std::uint32_t as_whole(const Value& value, std::uint32_t least, std::uint32_t mo
   return spelt.get<std::uint32_t>();
 }
 
-std::uint32_t as_copies(const Value& value) { return as_whole(value, 1, limits::copies); }
+std::uint32_t as_copies(const Value& value) {
+  const std::uint32_t copies = as_whole(value, 1, limits::copies);
+  if (copies == 4) throw Error("four copies outlast no more failures than three, so choose 3 or 5");
+  return copies;
+}
 
 Duration as_wait(const Value& value) {
   if (value == 0) return Duration{};

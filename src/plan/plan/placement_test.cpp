@@ -278,6 +278,27 @@ TEST(Placement, AThirdSiteHoldsEachShardsLastCopyAndLeadsNothing) {
   EXPECT_THAT(make_plan(zones, cluster).problems.at(0).text, HasSubstr("node0, which has leads = false"));
 }
 
+TEST(Placement, FiveCopiesAreTwoInEachRoomAndOneAtTheThirdSite) {
+  Cluster cluster = Sketch::cluster_of(9);
+  cluster.copies = 5;
+  for (NodeId node = 0; node < 9; ++node) {
+    cluster.nodes[node].rack = node < 2 ? "gatehouse" : node < 6 ? "north" : "south";
+    cluster.nodes[node].leads = node >= 2;
+  }
+  const Plan plan = Zones{100, 5}.plan(cluster);
+  for (const ShardSpec& shard : plan.shards) {
+    std::map<std::string, std::set<NodeId>> racks;
+    for (const WorkerAddress copy : shard.copies) racks[cluster.nodes[copy.node].rack].insert(copy.node);
+    EXPECT_EQ(racks["north"].size(), 2);
+    EXPECT_EQ(racks["south"].size(), 2);
+    EXPECT_LT(shard.copies.at(4).node, 2);
+    EXPECT_TRUE(cluster.may_share_a_shard(shard.copies[0].node, shard.copies[1].node));
+  }
+  cluster = Sketch::cluster_of(4);
+  cluster.copies = 5;
+  EXPECT_EQ(Zones(100, 5).plan(cluster).shards.at(0).copies.size(), 3);
+}
+
 TEST(Allowances, ReachTheirShardsAndGiveNoGapAfterACompleteFederate) {
   Sketch sketch;
   const FederateId ledger = sketch.add("ledger", Sketch::ticker);

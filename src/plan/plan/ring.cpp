@@ -71,4 +71,23 @@ std::vector<std::array<NodeId, 2>> choose_followers(const Cluster& cluster) {
   return followers;
 }
 
+void widen_to_five(const Cluster& cluster, std::vector<NodeId>& homes, std::vector<std::uint32_t>& held) {
+  std::vector<NodeId> ring = ring_of(cluster);
+  std::ranges::rotate(ring, std::ranges::find(ring, homes.front()));
+  while (homes.size() < 5) {
+    std::vector<NodeId> near;
+    for (const NodeId node : ring) {
+      const auto is_beside_it = [&](NodeId home) { return !cluster.may_share_a_shard(node, home); };
+      if (near.size() < most_neighbours && std::ranges::count(homes, node) == 0 &&
+          std::ranges::count_if(homes, is_beside_it) < 2)
+        near.push_back(node);
+    }
+    homes.push_back(std::ranges::min(near, {}, [&](NodeId node) {
+      return std::pair{!cluster.nodes[node].leads, held[node]};
+    }));
+    ++held[homes.back()];
+  }
+  std::ranges::stable_partition(homes, [&](NodeId node) { return cluster.nodes[node].leads; });
+}
+
 }  // namespace tw::plan

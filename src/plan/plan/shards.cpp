@@ -4,12 +4,12 @@
 #include <map>
 
 #include "model/link_timing.hpp"
+#include "model/node_map.hpp"
 #include "plan/ring.hpp"
 
 namespace tw::plan {
 namespace {
 
-constexpr std::uint32_t most_copies = 3;
 constexpr double busy_events_a_second = 50'000;
 /// Its senders have news at every tick, and each parcel costs it a wake-up, and mostly a commit too.
 constexpr Duration spacing_from_busy_shards = std::chrono::milliseconds{100};
@@ -28,20 +28,22 @@ struct ShardKey {
 };
 
 ShardKey key_of(const FederateDecl& federate, ShardLane lane, WorkerAddress home, const Cluster& cluster) {
-  const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
+  const std::uint32_t wanted = federate.copies == 0 ? cluster.copies : federate.copies;
+  const std::uint32_t room =
+      wanted == 5 && has_room_for_five(cluster) ? 5 : std::min<std::size_t>(3, cluster.nodes.size());
   return {.node = federate.pin == none ? home.node : federate.pin,
           .lane = lane,
           .worker = lane == ShardLane::realtime ? home.worker : 0,
           .pinned = federate.pin != none,
-          .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)};
+          .copies = std::clamp(wanted, 1U, room)};
 }
 
 /// The first follower is the first choice in a failover. Followers take the threads after the `leading` ones,
 /// as far as their node has any.
 std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster,
-                                     std::array<NodeId, 2> followers, std::uint32_t leading) {
+                                     const std::vector<NodeId>& homes, std::uint32_t leading) {
   std::vector<WorkerAddress> copies;
-  for (const NodeId node : {key.node, followers[0], followers[1]}) {
+  for (const NodeId node : homes) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
     const std::uint32_t skipped = copies.empty() ? 0 : leading;
     const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (skipped + key.worker - 1) % threads;
@@ -88,6 +90,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
   plan.placements.resize(topology.size());
   const std::vector<std::array<NodeId, 2>> followers_of = choose_followers(cluster);
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
+  std::vector<std::uint32_t> further_copies(cluster.nodes.size());
   for (auto& [key, federates] : members) {
     const auto shard = static_cast<ShardId>(plan.shards.size());
     std::ranges::sort(federates, {}, [&](FederateId id) { return ranks[id]; });
@@ -100,10 +103,12 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     if (!key.pinned) forward_excess[key.node] += forward ? load : -load;
     std::array<NodeId, 2> followers = followers_of[key.node];
     if (!forward && cluster.nodes[followers[1]].leads) std::ranges::reverse(followers);
+    std::vector<NodeId> nodes{key.node, followers[0], followers[1]};
+    if (key.copies == 5) widen_to_five(cluster, nodes, further_copies);
     plan.shards.push_back({.id = shard,
                            .realtime = key.lane == ShardLane::realtime,
                            .pinned = key.pinned,
-                           .copies = copies_of(key, cluster, followers, leading),
+                           .copies = copies_of(key, cluster, nodes, leading),
                            .federates = std::vector<FederateSpec>(federates.size()),
                            .retention = topology.federation.retention});
   }

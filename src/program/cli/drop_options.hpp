@@ -38,7 +38,7 @@ inline void add_shape_options(CLI::App& command, change::Options& options, CLI::
       ->check(CLI::Range(1, 256))
       ->excludes(cluster);
   command.add_option("--copies", options.copies, "Copies of each shard [as before]")
-      ->check(CLI::Range(1, 3))
+      ->check(CLI::IsMember({1, 2, 3, 5}))
       ->excludes(cluster);
   command
       .add_option("--threads", options.threads,

@@ -15,7 +15,7 @@ void add_up(CLI::App& app) {
   command
       .add_option("--copies", options->copies,
                   "Copies of each shard, as far as there are nodes [3, or as before]")
-      ->check(CLI::Range(1, 3));
+      ->check(CLI::IsMember({1, 2, 3, 5}));
   command.add_option("--racks", options->racks, "Deal the nodes into this many racks [none, or as before]")
       ->check(CLI::Range(3, 256));
   command

@@ -145,7 +145,7 @@ void join_if_new(const Options& options) try {
   const std::filesystem::path path = options.data / options.name;
   if (!storage::is_vacant(path) && !is_half_made(path)) return;
   const Cluster filed = config::read_cluster(options.cluster);
-  if (filed.find(options.name) == none || filed.nodes.size() < replication::max_copies) return;
+  if (filed.find(options.name) == none || filed.nodes.size() < movable_copies) return;
   Newcomer{options, filed}.join();
 } catch (const ClientError& error) {
   throw Error("{}. A new node needs none, but must reach one in its cluster file: {}",

@@ -251,7 +251,7 @@ void Node::open_shards() {
                                   black_box_,    snapshots_,     boot_marks_.get()};
   const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
   // A later list of nodes may bring it a shard of any kind.
-  if (setup_.stops.copies.size() == replication::max_copies) {
+  if (setup_.stops.copies.size() >= movable_copies) {
     for (std::uint32_t number = 0; number <= (setup_.runs_python ? self_.python_worker() : self_.threads);
          ++number)
       workers_.try_emplace(number, surroundings, number);

@@ -39,7 +39,7 @@ Balance::Balance(const Plan& plan, const Cluster& cluster, std::span<const doubl
 }
 
 bool Balance::can_move(const ShardSpec& shard, std::size_t copy) {
-  return shard.copies.size() == std::tuple_size_v<Places> && (copy > 0 || !shard.pinned);
+  return shard.copies.size() == movable_copies && (copy > 0 || !shard.pinned);
 }
 
 double Balance::weight(Copy copy) const {

@@ -75,7 +75,9 @@ void NodeEdit::find_fixed_copies(const Plan& stored, const Cluster& after) {
       if (!node.retired || Balance::can_move(shard, copy)) continue;
       obstacles_.push_back(
           fmt::format("{} cannot be retired, since {} {}", node.name, shard.federates.front().name,
-                      shard.pinned && copy == 0 ? "is pinned to it" : "has fewer than three copies"));
+                      shard.pinned && copy == 0              ? "is pinned to it"
+                      : shard.copies.size() > movable_copies ? "has five copies, which do not move"
+                                                             : "has fewer than three copies"));
     }
   }
 }

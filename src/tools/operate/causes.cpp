@@ -89,8 +89,8 @@ Cause awaited_client(const Sighting& seen) {
 
 std::vector<NodeId> awaiting_a_vouch(const client::ShardState& shard) {
   const auto is_silent = [](const client::CopyState& copy) { return !copy.status; };
-  if (shard.copies.size() < 3 || std::ranges::count_if(shard.copies, is_silent) != 1 ||
-      (shard.pinned && is_silent(shard.copies[0])))
+  const std::size_t silent = std::ranges::count_if(shard.copies, is_silent);
+  if (silent == 0 || 2 * silent >= shard.copies.size() || (shard.pinned && is_silent(shard.copies[0])))
     return {};
   std::vector<NodeId> waiting;
   for (const client::CopyState& copy : shard.copies) {
@@ -143,10 +143,15 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
     }
     std::vector<std::string> waiting;
     for (const NodeId waiter : awaiting_a_vouch(shard)) waiting.push_back(survey.nodes[waiter].entry.name);
+    std::vector<std::string> silent;
+    for (const client::CopyState& copy : shard.copies) {
+      if (!copy.status) silent.push_back(survey.nodes[copy.node].entry.name);
+    }
+    std::ranges::sort(silent);
     if (!waiting.empty()) {
       advice += fmt::format(
           " Or run `tagwarden recover --without {}`, if you are sure that nothing on disk was lost on {}.",
-          node, fmt::join(waiting, " and "));
+          fmt::join(silent, " --without "), fmt::join(waiting, " and "));
     }
     return {"node_down", text, advice, node};
   }

@@ -22,7 +22,7 @@ struct Sighting : protocol::Explanation {
   std::string node;
 };
 
-/// The nodes whose disks an operator must vouch for, so that the shard goes on without its one silent copy.
+/// The nodes whose disks an operator must vouch for, so that the shard goes on without its silent copies.
 /// None if no word of an operator's would let it.
 std::vector<NodeId> awaiting_a_vouch(const client::ShardState& shard);
 

@@ -46,7 +46,7 @@ class Checker {
 
   bool pinned_;
   std::vector<Fact> history_;
-  std::array<Life, 3> lives_;
+  std::array<Life, max_copies> lives_;
   std::uint64_t starts_ = 0;
   std::map<Term, std::uint64_t> leaders_;  // The life that led each term.
 };

@@ -1,5 +1,7 @@
 #include "replication/sim/group.hpp"
 
+#include <ranges>
+
 #include "tagwarden/codec.hpp"
 
 namespace tw::replication::sim {
@@ -27,7 +29,7 @@ void Group::start(CopyId copy, Origin origin) {
                       .fails_over_quickly = shape_.fails_over_quickly,
                       .vacate_after = shape_.vacate_after,
                       .holder = member.holder,
-                      .heir_wait = shape_.copies == 3 && !shape_.pinned ? shape_.heir_wait : 0ms,
+                      .heir_wait = shape_.copies >= 3 && !shape_.pinned ? shape_.heir_wait : 0ms,
                       .tolerance = shape_.heir_wait / 2,
                       .boot_mark = member.mark.get(),
                       .may_lead = copy != shape_.never_leads},
@@ -210,8 +212,9 @@ bool Group::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 int Group::safe_disks() const {
-  return static_cast<int>(std::ranges::count_if(
-      members_, [&](const Member& member) { return checker_.covered_by(member.log.disk()); }));
+  return static_cast<int>(
+      std::ranges::count_if(members_ | std::views::take(std::max(shape_.copies, 3U)),
+                            [&](const Member& member) { return checker_.covered_by(member.log.disk()); }));
 }
 
 std::optional<CopyId> Group::leader() const {

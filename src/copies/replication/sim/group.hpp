@@ -131,10 +131,10 @@ class Group {
   Shape shape_;
   std::mt19937_64 random_;
   Duration now_{};
-  std::array<Member, 3> members_;
-  std::array<std::multimap<Duration, Packet>, 3> inboxes_;
-  std::array<std::array<bool, 3>, 3> cut_{};
-  std::array<std::array<Duration, 3>, 3> busy_until_{};
+  std::array<Member, max_copies> members_;
+  std::array<std::multimap<Duration, Packet>, max_copies> inboxes_;
+  std::array<std::array<bool, max_copies>, max_copies> cut_{};
+  std::array<std::array<Duration, max_copies>, max_copies> busy_until_{};
   std::uint64_t proposals_ = shape_.is_bench ? shape_.seed << 32U : 0;
   Checker checker_;
 };

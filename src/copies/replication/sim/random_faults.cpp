@@ -14,13 +14,15 @@ constexpr int bursts = 14;
 
 class RandomFaults {
  public:
-  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts)
+  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts, Copies copies)
       : hosts_stay_up_(hosts == Hosts::stay_up),
         has_benches_(backups == Backups::tried_out),
         repairs_(repairs),
         repairs_quickly_(repairs != Repairs::usual),
         random_(~seed),
-        group_({.copies = one_in(8) ? 2U : 3U,
+        group_({.copies = copies == Copies::five ? 5U
+                          : one_in(8)            ? 2U
+                                                 : 3U,
                 .pinned = one_in(5),
                 .seed = seed,
                 .vacate_after = repairs_quickly_ ? pick({60ms, 100ms}) : Shape{}.vacate_after,
@@ -86,27 +88,29 @@ class RandomFaults {
     for (const Duration end = group_.now() + time; group_.now() < end;) {
       group_.step();
       if (repairs_quickly_) repair();
-      if (safe_disks() >= 2) continue;
+      if (std::cmp_greater(safe_disks(), group_.shape().copies / 2)) continue;
       note_recovery();
       if (forgetful_.empty() || safe_disks() == 0)
         throw Error("entry {} is on too few disks", group_.committed());
     }
   }
 
-  /// One copy dies for good, and one or both of the others crash at any moment after.
+  /// A minority dies for good, and others crash at any moment after.
   void outlive_a_neighbour() {
+    const std::uint32_t copies = group_.shape().copies;
+    const std::uint32_t deaths = (copies - 1) / 2;
     const CopyId dead = any_copy();
-    if (group_.shape().copies < max_copies || (group_.shape().pinned && dead == 0)) return;
-    for (CopyId copy = 0; copy < max_copies; ++copy) {
+    if (deaths == 0 || (group_.shape().pinned && (dead == 0 || dead + deaths > copies))) return;
+    for (CopyId copy = 0; copy < copies; ++copy) {
       // A copy whose place is closed needs both others.
       const Places& places = group_.member(copy).log.ballot().places;
       if (std::ranges::count(places, Place::Stage::open, &Place::stage) < max_copies) return;
     }
-    group_.power_off(dead);
+    for (CopyId next = 0; next < deaths; ++next) group_.power_off((dead + next) % copies);
     for (std::uint64_t left = 1 + below(3); left > 0; --left) {
       group_.run(one_in(2) ? 0ms : static_cast<int>(below(200)) * 1ms);
-      const CopyId copy = (dead + 1 + below(2)) % max_copies;
-      if (!group_.member(copy).mark->is_whole) continue;  // It is claiming a start.
+      const CopyId copy = (dead + deaths + below(copies - deaths)) % copies;
+      if (group_.member(copy).mark->is_whole == 0) continue;  // It is claiming a start.
       group_.member(copy).log.finish(below(4));
       group_.crash(copy);
       group_.start(copy, Origin::restarted);
@@ -154,7 +158,7 @@ class RandomFaults {
       group_[*leader].evict(copy);
   }
 
-  static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{max_copies, 0}; }
+  static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{3, 0}; }
 
   /// By the disks that are sound. A holder's own word keeps no other from starting, unless it has joined.
   Place true_place(CopyId copy) {
@@ -214,7 +218,7 @@ class RandomFaults {
 
   int safe_disks() {
     int count = 0;
-    for (CopyId copy = 0; copy < max_copies; ++copy)
+    for (CopyId copy = 0; copy < std::max(group_.shape().copies, 3U); ++copy)
       count += group_.covers(group_.member(copy).log.disk()) || group_.covers(away_[copy].member.log.disk())
                    ? 1
                    : 0;
@@ -325,13 +329,13 @@ class RandomFaults {
 
   /// Only one disk at a time is old or empty. One that has never been used is as good as empty, and so is one
   /// that may yet be set aside. That of a place's new holder is not among them.
-  bool begin_loss(CopyId copy) {
+  bool begin_loss(CopyId copy, bool is_wiped = false) {
     note_recovery();
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
       if (newcomers_.contains(other) && !forgetful_.contains(other)) continue;
       if (group_.member(other).log.disk().ballot.incarnation <= unused_incarnation) return false;
       if (other == copy) continue;
-      if (forgetful_.contains(other)) return false;
+      if (forgetful_.contains(other) && !(is_wiped && has_five() && forgetful_.size() == 1)) return false;
       if (!forgetful_.contains(copy) && !has_joined(other) && !is_witnessed(other)) return false;
     }
     forgetful_.insert(copy);
@@ -345,7 +349,13 @@ class RandomFaults {
     return disk.last() % 2 == 0 ? disk.duplicate() : disk;
   }
 
+  bool has_five() { return group_.shape().copies == max_copies; }
+
   void lose_disk(CopyId copy) {
+    if (has_five() && !forgetful_.empty() && !forgetful_.contains(copy)) {
+      if (begin_loss(copy, true)) swap_disk(copy, Origin::empty, {});
+      return;
+    }
     if (!begin_loss(copy)) return;
     const auto& backups = backups_[copy];
     if (backups.empty() || one_in(3)) return swap_disk(copy, Origin::empty, {});
@@ -419,11 +429,11 @@ class RandomFaults {
     const bool had_one_witness = ((marks_.contains(writer) || any_closure_) && !losses_.empty()) ||
                                  (group_.shape().copies == 2 && any_restore_);
     if (!had_one_witness && !(forgetful_.contains(copy) && any_restore_) && !(has_benches_ && writer == 0))
-      throw Error("copy {} is doubted for no reason: {}", copy, group_[copy].status().detail);
+      throw Error("copy {} is doubted for no reason:{}", copy, describe_copies());
   }
 
   void vouch_for_the_third() {
-    for (CopyId copy = 0; copy < max_copies; ++copy) {
+    for (CopyId copy = 0; copy < movable_copies; ++copy) {
       if (newcomers_.contains(copy) || forgetful_.contains(copy)) continue;
       if (group_.member(copy).consensus && group_[copy].status().vouched) continue;
       ++tally_.vouches;
@@ -522,9 +532,15 @@ class RandomFaults {
       states += fmt::format("\n    {}{}{}; places", group_.member(copy).holder ? "away" : "as planned",
                             forgetful_.contains(copy) ? ", old or empty" : "",
                             newcomers_.contains(copy) ? ", new" : "");
-      for (const Place& place : log.ballot().places)
+      for (const Place& place : std::span{log.ballot().places}.first(group_.shape().copies))
         states += fmt::format(" {}/{}/{}", count_of(place.start), static_cast<int>(place.stage),
                               place.holder ? "away" : "planned");
+      states += fmt::format("; writer {} is known to", count_of(log.ballot().wrote_as));
+      for (CopyId other = 0; other < group_.shape().copies; ++other) {
+        if (other != copy &&
+            std::ranges::count(group_.member(other).log.ballot().starts[copy], log.ballot().wrote_as) > 0)
+          states += fmt::format(" {}", other);
+      }
     }
     return states;
   }
@@ -535,11 +551,11 @@ class RandomFaults {
   bool repairs_quickly_;
   std::mt19937_64 random_;
   Group group_;
-  std::array<std::vector<MemoryLog::Image>, 3> backups_;
-  std::array<bool, 3> retired_{};
-  std::array<std::vector<MemoryLog::Image>, 3> tried_;
+  std::array<std::vector<MemoryLog::Image>, max_copies> backups_;
+  std::array<bool, max_copies> retired_{};
+  std::array<std::vector<MemoryLog::Image>, max_copies> tried_;
   std::set<CopyId> forgetful_;  // The copies that have yet to recover from an old or empty disk.
-  std::array<Group::Process, 3> away_;
+  std::array<Group::Process, max_copies> away_;
   std::set<CopyId> newcomers_;  // They have yet to join on the machine that was named for them.
   std::set<StartNumber> vacated_;
   std::set<StartNumber> marks_;  // Of vouched starts.
@@ -551,8 +567,9 @@ class RandomFaults {
 
 }  // namespace
 
-Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts) {
-  return RandomFaults(seed, backups, repairs, heirs, hosts).run();
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs, Hosts hosts,
+                        Copies copies) {
+  return RandomFaults(seed, backups, repairs, heirs, hosts, copies).run();
 }
 
 }  // namespace tw::replication::sim

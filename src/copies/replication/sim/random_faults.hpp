@@ -16,6 +16,9 @@ enum class Heirs : std::uint8_t { off, on };
 /// may be at a third site, and an operator vouches for running copies.
 enum class Hosts : std::uint8_t { lose_power, stay_up };
 
+/// With `five`, one disk may be empty while another is old or empty.
+enum class Copies : std::uint8_t { two_or_three, five };
+
 struct Tally {
   std::uint64_t committed_under_faults = 0;
   std::uint64_t restores_from_benches = 0;
@@ -31,6 +34,6 @@ struct Tally {
 /// Runs one shard through faults chosen by `seed`, then ends them and waits for it to recover. Throws Error
 /// at any violation.
 Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs,
-                        Hosts hosts = Hosts::lose_power);
+                        Hosts hosts = Hosts::lose_power, Copies copies = Copies::two_or_three);
 
 }  // namespace tw::replication::sim

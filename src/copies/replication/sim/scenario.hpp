@@ -43,7 +43,9 @@ class Scenario : public testing::Test {
   Group group;
 
  private:
-  Index furthest() { return std::max({log(0).last(), log(1).last(), log(2).last()}); }
+  Index furthest() {
+    return std::max({log(0).last(), log(1).last(), log(2).last(), log(3).last(), log(4).last()});
+  }
 };
 
 }  // namespace tw::replication::sim

@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
 
 std::uint8_t pair_of(replication::CopyId from, replication::CopyId to) {
-  return static_cast<std::uint8_t>(from * replication::max_copies + to);
+  return static_cast<std::uint8_t>(from * max_copies + to);
 }
 
 }  // namespace

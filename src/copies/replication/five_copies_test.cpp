@@ -1,0 +1,122 @@
+#include "replication/sim/scenario.hpp"
+#include "storage/sealed.hpp"
+#include "storage/state_file.hpp"
+
+namespace tw::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FiveCopies : public sim::Scenario {
+ protected:
+  FiveCopies() : Scenario({.copies = 5, .heir_wait = 16ms, .never_leads = 4}) { found(); }
+
+  bool joins(CopyId copy) {
+    return group.run_until([&] { return role(copy) != Role::recovering; }, 2s);
+  }
+};
+
+TEST_F(FiveCopies, GoOnWithoutAnyTwoAndNotWithoutThree) {
+  for (CopyId one = 0; one < 5; ++one) {
+    for (CopyId other = 0; other < one; ++other) {
+      kill(one);
+      kill(other);
+      EXPECT_TRUE(commits_within(300ms)) << one << " and " << other;
+      group.restart(one);
+      group.restart(other);
+      ASSERT_TRUE(joins(one) && joins(other) && becomes_healthy());
+    }
+  }
+  for (const CopyId copy : {2, 3, 4}) kill(copy);
+  EXPECT_FALSE(commits());
+  EXPECT_EQ(group.leader(), std::nullopt);
+}
+
+TEST_F(FiveCopies, NeedNoOperatorAfterAPowerCutThatOneDoesNotSurvive) {
+  for (CopyId copy = 0; copy < 5; ++copy) group.power_off(copy);
+  for (const CopyId copy : {1, 2, 3}) group.restart(copy);
+  EXPECT_FALSE(commits());
+  group.restart(4);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, NeedAVouchIfTwoDoNot) {
+  for (CopyId copy = 0; copy < 5; ++copy) group.power_off(copy);
+  for (const CopyId copy : {2, 3, 4}) group.restart(copy);
+  EXPECT_FALSE(commits());
+  for (const CopyId copy : {2, 3, 4}) group[copy].vouch();
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, OutlastACrashBesideALostRoom) {
+  kill(0);
+  kill(1);
+  group.crash(2);
+  group.start(2, Origin::restarted);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, AnEmptyDiskHearsFromAllSinceAnotherMayBeOld) {
+  const MemoryLog::Image old = log(2).disk();
+  group.isolate(3);
+  group.isolate(4);
+  ASSERT_TRUE(commits());
+  kill(0);
+  group.restart(1, Origin::empty, {});
+  group.restart(2, Origin::restarted, old);
+  group.heal();
+  EXPECT_FALSE(joins(1));
+  EXPECT_FALSE(joins(2));
+  group.restart(0);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(FiveCopies, ALeaderThatMissedAClaimLearnsOfItFromTheNextAcknowledgement) {
+  group.proposals_per_step = 0;
+  group.run(30ms);
+  const MemoryLog::Image old = log(1).disk();
+  const Index before = group.committed();
+  // Only heartbeats reach the others, so the leader has one acknowledgement and needs a second.
+  bool may_feed = false;
+  group.filter = [&](CopyId from, CopyId to, const Message& message) {
+    const auto* append = std::get_if<Append>(&message);
+    return from != 0 || to == 1 || append == nullptr || !append->entry || (may_feed && to == 2);
+  };
+  group.proposals_per_step = 1;
+  group.step();
+  group.proposals_per_step = 0;
+  group.run(5ms);
+  group.cut(0, 1);
+  group.cut(1, 0);
+  group.restart(1, Origin::restarted, old);
+  ASSERT_TRUE(joins(1));
+  may_feed = true;
+  ASSERT_TRUE(group.run_until([&] { return log(2).synced() > before; }));
+  group.run(5ms);
+  EXPECT_EQ(group.committed(), before);
+}
+
+TEST_F(FiveCopies, AnHeirTakesOverFromALateLeaderBeforeAnElectionCould) {
+  for (CopyId copy = 0; copy < 5; ++copy) group[copy].set_cold(false);
+  group.run(2s);
+  ASSERT_TRUE(group[0].status().heir);
+  const CopyId heir = *group[0].status().heir;
+  group.member(0).paused = true;
+  EXPECT_TRUE(group.run_until([&] { return group.leader() == heir; }, 35ms));
+}
+
+TEST(Ballots, FitTheStateFileWhenTheyAreFull) {
+  for (const std::uint32_t copies : {3U, 5U}) {
+    storage::State state;
+    state.ballot.own_end.emplace();
+    for (CopyId copy = 0; copy < copies; ++copy) {
+      state.ballot.starts[copy].resize(storage::starts_kept_among(copies));
+      state.ballot.endings[copy].resize(storage::endings_kept);
+      state.ballot.places[copy].holder.emplace();
+    }
+    EXPECT_LE(storage::seal(to_bytes(state)).size(), 4096) << copies;
+  }
+}
+
+}  // namespace
+}  // namespace tw::replication
