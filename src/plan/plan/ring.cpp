@@ -7,6 +7,9 @@
 namespace tw::plan {
 namespace {
 
+/// Copies stay this near on the ring, so that a node has as few peers in any size of cluster.
+constexpr std::size_t most_neighbours = 6;
+
 /// The racks take turns, so that most neighbours are in different ones.
 std::vector<NodeId> ring_of(const Cluster& cluster) {
   std::map<std::string, std::uint32_t> seen;
