@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "tagwarden/abi.hpp"
-#include "tagwarden/codec.hpp"
+#include "tagwarden/message.hpp"
 #include "tagwarden/ports.hpp"
 
 namespace tw {
@@ -170,7 +170,7 @@ class Reading {
 
   [[nodiscard]] T value() const {
     if (!present()) throw ReactionError("a handler asked for the value of an input that is not present");
-    return from_bytes<T>(event_->payload);
+    return from_message<T>(event_->payload);
   }
 
  private:

@@ -111,11 +111,12 @@ decltype(auto) make_argument(Frame& frame, const Bound& bound) {
   } else if constexpr (is_a<Wanted, Event>) {
     static_assert(S::cause == Cause::message && std::is_same_v<Wanted, Event<typename S::Message>>,
                   "an Event<T> comes from on(...) with one input or action that carries T");
-    return Wanted{from_bytes<typename S::Message>(frame.payload), frame.turn.tag, frame.slot};
+    return Wanted{from_message<typename S::Message>(frame.payload), frame.turn.tag, frame.slot};
   } else if constexpr (is_a<Wanted, Tardy>) {
     static_assert(tardy && std::is_same_v<Wanted, Tardy<typename S::Message>>,
                   "a Tardy<T> comes from on_tardy(...) with an input that carries T");
-    return Wanted{from_bytes<typename S::Message>(frame.payload), frame.intended, frame.turn.tag, frame.slot};
+    return Wanted{from_message<typename S::Message>(frame.payload), frame.intended, frame.turn.tag,
+                  frame.slot};
   } else if constexpr (Reads<Parameter>::value) {
     return make_reading<S, Wanted, mp::mp_count_if<Earlier, Reads>::value>(frame, bound);
   } else if constexpr (Writes<Parameter>::value) {

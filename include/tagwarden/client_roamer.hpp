@@ -115,9 +115,9 @@ class Roamer : public RawRoamer {
          std::function<void(const Command&)> obey)
       : RawRoamer(std::move(client), std::move(options), schema_of<Command>(), facts_of<Command>(),
                   [stricter = std::move(stricter), obey = std::move(obey)](std::span<const ByteView> latest) {
-                    auto command = from_bytes<Command>(latest.front());
+                    auto command = from_message<Command>(latest.front());
                     for (const ByteView other : latest.subspan(1))
-                      command = stricter(command, from_bytes<Command>(other));
+                      command = stricter(command, from_message<Command>(other));
                     obey(command);
                   }) {}
 };

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "tagwarden/client_seat.hpp"
-#include "tagwarden/codec.hpp"
+#include "tagwarden/message.hpp"
 #include "tagwarden/message_gap.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
@@ -35,7 +35,7 @@ struct Received {
   /// `T` is the type that was given to Client::subscribe.
   template <class T>
   [[nodiscard]] T as() const {
-    return from_bytes<T>(payload);
+    return from_message<T>(payload);
   }
 };
 

@@ -92,6 +92,7 @@ extern "C" [[gnu::weak, gnu::visibility("default")]] void tagwarden_module_mappe
   extern "C" [[gnu::visibility("default")]] std::uint32_t tagwarden_abi_version() {               \
     return tw::abi::version;                                                                      \
   }                                                                                               \
+  extern "C" [[gnu::visibility("default")]] void tagwarden_reads_every_version() {}               \
   extern "C" [[gnu::visibility("default")]] void tagwarden_meanings(const std::string& type,      \
                                                                     tw::PortMeanings& meanings) { \
     meanings = tw::detail::meanings_of<__VA_ARGS__>(type);                                        \

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tagwarden/definition.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw {
 
@@ -70,7 +71,7 @@ class Deliveries {
     }
     callbacks_[port.position].call = [callback](const abi::Delivery& got, std::string_view sink,
                                                 std::string_view input) mutable {
-      callback(Delivery<T>{from_bytes<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
+      callback(Delivery<T>{from_message<T>(got.payload), sink, input, got.slot, got.tag, got.lag, got.stale,
                            got.tardy, got.gap});
     };
   }
