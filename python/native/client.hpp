@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/enumerators.hpp"
 #include "native/bindings.hpp"
 #include "tagwarden/client.hpp"
 
@@ -39,6 +40,15 @@ struct Expected {
   Facts facts;
 };
 
+/// For a port whose type the program has not declared. Returns whether it has gained fields that `codec`
+/// lacked.
+inline bool grow(SharedCodec& codec, Enumerators& names) {
+  const SharedCodec known = codec;
+  const Schema* longer = unlocked([&] { return &names.version_after(known->schema()); });
+  if (longer != &known->schema()) codec = std::make_shared<Codec>(*longer);
+  return codec != known;
+}
+
 /// The declared codec for every port, or else one for each schema that they have.
 class Codecs {
  public:
@@ -50,6 +60,8 @@ class Codecs {
   [[nodiscard]] std::optional<Expected> expected() const {
     return declared_ ? std::optional{Expected{declared_->schema(), facts_}} : std::nullopt;
   }
+
+  [[nodiscard]] bool is_declared() const { return declared_ != nullptr; }
 
   SharedCodec of(const Schema& schema) {
     if (declared_) return declared_;

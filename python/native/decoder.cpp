@@ -1,5 +1,5 @@
 #include "native/layout.hpp"
-#include "tagwarden/codec.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::python {
 namespace {
@@ -16,7 +16,13 @@ class Decoder {
 
   py::object run(const Shape& shape) {
     const ByteView all = in_;
+    if (!exact && shape.kind == Kind::record) {
+      const auto is_optional = [](const Shape& field) { return field.kind == Kind::optional; };
+      last_fields_ = {std::find_if_not(shape.children.rbegin(), shape.children.rend(), is_optional).base(),
+                      shape.children.end()};
+    }
     py::object value = read(shape);
+    if (!exact && shape.kind == Kind::record && may_be_later_fields(in_)) return value;
     // Only a first reading can tell where the values end.
     const ByteView values = all.first(all.size() - in_.size());
     if (exact && skip(complements_mark)) tw::decode(in_, complements_);
@@ -42,6 +48,12 @@ class Decoder {
     if (!std::ranges::equal(in_.first(std::min(in_.size(), mark.size())), view_of(mark))) return false;
     in_ = in_.subspan(mark.size());
     return true;
+  }
+
+  /// The message is of a version from before that field.
+  [[nodiscard]] bool is_lacking(const Shape& field) const {
+    return in_.empty() &&
+           std::ranges::any_of(last_fields_, [&](const Shape& last) { return &last == &field; });
   }
 
   template <class T>
@@ -103,7 +115,7 @@ class Decoder {
                                           unicode_errors(For)));
       }
       case Kind::optional:
-        return next<bool>() ? read(shape.children[0]) : py::none();
+        return !is_lacking(shape) && next<bool>() ? read(shape.children[0]) : py::none();
       case Kind::list:
         return read_items(shape, next<std::uint32_t>());
       case Kind::array:
@@ -205,6 +217,7 @@ class Decoder {
   }
 
   ByteView in_;
+  std::span<const Shape> last_fields_;  // A message's optional ones.
   Strays strays_;
   const Constants* constants_;
   std::vector<py::object> seen_;

@@ -305,7 +305,8 @@ class Encoder {
         if (by_position) {
           write(field, PyTuple_GET_ITEM(value.ptr(), i));
         } else {
-          write(field, by_key ? entry_of(value, field) : attribute_of(value, field));
+          write(field, by_key ? entry_of(value, field)
+                              : attribute_of(value, field, !exact && shape.form == Form::plain));
         }
       } catch (Misfit& misfit) {
         misfit.path.insert(0, "." + field.field.cast<std::string>());
@@ -330,10 +331,11 @@ class Encoder {
     return py::none();
   }
 
-  static py::object attribute_of(py::handle record, const Shape& field) {
+  static py::object attribute_of(py::handle record, const Shape& field, bool is_undeclared) {
     PyObject* const found = PyObject_GetAttr(record.ptr(), field.field.ptr());
     if (found != nullptr || PyErr_ExceptionMatches(PyExc_AttributeError) == 0) return owned(found);
     PyErr_Clear();
+    if (is_undeclared && field.kind == Kind::optional) return py::none();  // The port may have gained it.
     throw Misfit{true,
                  fmt::format("the {} that was given has no such field", Py_TYPE(record.ptr())->tp_name)};
   }

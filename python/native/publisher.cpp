@@ -1,3 +1,5 @@
+#include "base/growth.hpp"
+#include "client/relay.hpp"
 #include "native/client.hpp"
 
 namespace tw::python {
@@ -5,7 +7,8 @@ namespace {
 
 struct PythonPort {
   RawPort raw;
-  SharedCodec codec;
+  mutable SharedCodec codec;
+  bool may_grow = false;
 };
 
 std::vector<RawPort> raw_of(const std::vector<PythonPort>& ports) {
@@ -52,7 +55,7 @@ class PythonPublisher {
            return expected ? publisher.raw_ports(pattern, expected->schema, expected->facts)
                            : publisher.raw_ports(pattern);
          })) {
-      ports.push_back({port, codecs.of(*port.schema)});
+      ports.push_back({port, codecs.of(*port.schema), !codecs.is_declared() && can_grow(*port.schema)});
     }
     return ports;
   }
@@ -63,7 +66,7 @@ class PythonPublisher {
     // Encoding may run Python code, and so let another thread in here.
     Bytes payload = std::move(spare_);
     payload.clear();
-    port.codec->encode(payload, value);
+    encode_for(port, payload, value);
     const auto number = publisher_.get()->try_send(port.raw, {payload, tag, progress});
     if (number || !wait) {
       spare_ = std::move(payload);
@@ -80,7 +83,7 @@ class PythonPublisher {
                              const std::optional<std::vector<Tag>>& tags) {
     if (tags && tags->size() != values.size()) throw py::value_error("there must be one tag for each value");
     std::vector<Bytes> payloads(values.size());
-    for (std::size_t i = 0; i < values.size(); ++i) port.codec->encode(payloads[i], values[i]);
+    for (std::size_t i = 0; i < values.size(); ++i) encode_for(port, payloads[i], values[i]);
     return last_number_ = waiting([raw = port.raw, payloads = std::move(payloads),
                                    tags](Publisher& publisher) {
              std::vector<Outgoing> messages;
@@ -110,6 +113,18 @@ class PythonPublisher {
   void close() { publisher_.close(); }
 
  private:
+  void encode_for(const PythonPort& port, Bytes& out, py::handle value) const {
+    try {
+      return SharedCodec { port.codec } -> encode(out, value);
+    } catch (const py::value_error&) {
+      if (!port.may_grow ||
+          !grow(port.codec, *dynamic_cast<client::Relay&>(*publisher_.get()).enumerators_of(port.raw)))
+        throw;
+    }
+    out.clear();
+    encode_for(port, out, value);
+  }
+
   [[nodiscard]] std::function<void(const MessageRefused&)> collector() const {
     return [refusals = refusals_](const MessageRefused& refused) {
       refusals->open([&](Refusals& all) { all.emplace_back(refused.what(), refused.number); });

@@ -1,4 +1,6 @@
 #include "client/alarm.hpp"
+#include "client/piecemeal.hpp"
+#include "module/conform.hpp"
 #include "native/client.hpp"
 #include "native/gap.hpp"
 #include "native/message.hpp"
@@ -114,7 +116,13 @@ class PythonSubscription {
 
   py::object message_of(const Received& received) {
     if (received.source->index >= codecs_.size()) ports();
-    const py::object value = codecs_[received.source->index]->decode(received.payload);
+    SharedCodec codec = codecs_[received.source->index];
+    while (!codecs_by_schema_.is_declared() &&
+           module::may_be_of_later_version(codec->schema(), received.payload) &&
+           grow(codec, *dynamic_cast<client::PiecemealSubscription&>(*subscription_.get())
+                            .enumerators_of(*received.source)))
+      codecs_[received.source->index] = codec;
+    const py::object value = codec->decode(received.payload);
     return make_message(message_type_, {value, py::cast(received.tag), names_[received.source->index]},
                         lost_);
   }

@@ -51,16 +51,6 @@ Instant next_look(Instant began, Duration least) {
   return instant_in(std::clamp<Duration>((steady_now() - began) / 2, least, 500ms));
 }
 
-/// Types match by their fields, not by their C++ names, so a client may declare its own.
-void check_type(const std::string& port, const Schema& actual, const Schema& expected) {
-  const auto [theirs, ours] = std::ranges::mismatch(actual.nodes, expected.nodes);
-  if (theirs == actual.nodes.end() && ours == expected.nodes.end()) return;
-  const bool named = theirs != actual.nodes.end() && !theirs->field.empty();
-  throw ClientError(fmt::format(
-      "{} carries {}, which does not have the shape of this program's {}{}", port, actual.name, expected.name,
-      named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
-}
-
 }  // namespace
 
 Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, Awaits awaits,
@@ -217,16 +207,17 @@ protocol::Ports Hub::find_ports(const protocol::Question& question, const Schema
     if (others.empty()) throw;
     found = std::move(others.front());
   }
-  std::vector<bool> checked(std::min(found.schemas.size(), found.facts.size()));
+  if (expected != nullptr) {
+    found = with_known_names(*this, question, std::move(found), *expected, facts);
+    // The program's own version is all that a later change must keep.
+    for (Schema& schema : found.schemas) schema.nodes = expected->nodes;
+  }
   for (const protocol::PortEntry& port : found.ports) {
-    if (port.shard >= topology().shards.size() || port.schema >= checked.size()) {
+    if (port.shard >= topology().shards.size() ||
+        port.schema >= std::min(found.schemas.size(), found.facts.size())) {
       throw ClientError("a node gave a malformed list of ports");
     }
-    if (expected == nullptr || checked[port.schema]) continue;
-    check_type(port.name, found.schemas[port.schema], *expected);
-    checked[port.schema] = true;
   }
-  if (expected != nullptr) require_known_names(*this, question, found, facts);
   return found;
 }
 

@@ -6,19 +6,48 @@
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "client/canvass.hpp"
 #include "model/stop_plan.hpp"
 
 namespace tw::client {
 namespace {
 
-/// Throws ClientError if they contradict a name.
-std::optional<std::string> find_name_unknown_to(const protocol::Ports& found, const Facts& own) {
+/// Types match by their fields, not by their C++ names, so a client may declare its own.
+void require_version(const std::string& port, const Schema& actual, const Schema& expected) {
+  if (are_versions(actual, expected)) return;
+  const std::ptrdiff_t root = can_grow(actual) && can_grow(expected) ? 1 : 0;
+  const auto [theirs, ours] = std::mismatch(actual.nodes.begin() + root, actual.nodes.end(),
+                                            expected.nodes.begin() + root, expected.nodes.end());
+  const std::string field = theirs != actual.nodes.end()   ? theirs->field
+                            : ours != expected.nodes.end() ? ours->field
+                                                           : "";
+  throw ClientError(fmt::format(
+      "{} carries {}, which does not have the shape of this program's {}{}", port, actual.name, expected.name,
+      field.empty() ? "" : fmt::format(" (they differ at the field \"{}\")", field)));
+}
+
+struct Unknown {
+  std::string what;
+  std::string_view remedy;
+};
+
+/// Throws ClientError if they contradict a field or a name.
+std::optional<Unknown> find_name_unknown_to(const protocol::Ports& found, const Schema& expected,
+                                            const Facts& own) {
   std::set<std::uint32_t> compared;
-  std::optional<std::string> unknown;
+  std::optional<Unknown> unknown;
   for (const protocol::PortEntry& port : found.ports) {
-    if (port.schema >= found.facts.size()) throw ClientError("a node gave a malformed list of ports");
+    if (port.schema >= std::min(found.schemas.size(), found.facts.size()))
+      throw ClientError("a node gave a malformed list of ports");
     if (!compared.insert(port.schema).second) continue;
+    const Schema& schema = found.schemas[port.schema];
+    require_version(port.name, schema, expected);
+    if (!unknown && is_longer(expected, schema)) {
+      unknown = {fmt::format("this program's {} has the field \"{}\", and {} does not", expected.name,
+                             expected.nodes[schema.nodes.size()].field, port.name),
+                 "Apply code that has it first, or leave it out"};
+    }
     const std::vector<std::span<const Fact>> ends = by_port(found.facts[port.schema]);
     for (const std::span<const Fact> end : ends) {
       const std::vector<Disagreement> all = disagreements(end, own);
@@ -28,8 +57,9 @@ std::optional<std::string> find_name_unknown_to(const protocol::Ports& found, co
                                     how_to_agree({"this program's message", own}, {end.front().port, end})));
     }
     if (const auto name = unknown ? std::nullopt : find_unknown_name(own, ends)) {
-      unknown = fmt::format("{}{} is {} in this program, and has no name in the federation", port.name,
-                            name->subject, name->one);
+      unknown = {fmt::format("{}{} is {} in this program, and has no name in the federation", port.name,
+                             name->subject, name->one),
+                 "Apply code that has it first, or leave it out, or take a plain integer"};
     }
   }
   return unknown;
@@ -46,7 +76,15 @@ std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Ques
   errands.reserve(nodes.size());
   for (const NodeId node : nodes)
     errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
-  canvass(hub, errands, std::min<Duration>(hub.options().timeout, std::chrono::seconds{2}));
+  const auto is_answered_in_full = [&](const std::vector<NodeId>& /*silent*/) {
+    return std::ranges::any_of(errands, [](const Errand& errand) {
+      const auto answer = errand.answer ? from_bytes<protocol::Answer>(*errand.answer) : protocol::Answer{};
+      const auto* ports = std::get_if<protocol::Ports>(&answer);
+      return ports != nullptr && ports->has_all_names;
+    });
+  };
+  canvass(hub, errands, std::min<Duration>(hub.options().timeout, std::chrono::seconds{2}), {},
+          is_answered_in_full);
   std::vector<protocol::Ports> answers;
   for (const Errand& errand : errands) {
     if (!errand.answer) continue;
@@ -58,28 +96,32 @@ std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Ques
   return answers;
 }
 
-void require_known_names(Hub& hub, const protocol::Question& question, const protocol::Ports& found,
-                         const Facts& declared) {
+std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Question& question) {
+  for (protocol::Ports& answer : ask_keepers_of_names(hub, question)) {
+    if (answer.has_all_names) return std::move(answer);
+  }
+  return std::nullopt;
+}
+
+protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, protocol::Ports found,
+                                 const Schema& expected, const Facts& declared) {
   const Facts own = with_short_names(declared);
-  const std::optional<std::string> unknown = find_name_unknown_to(found, own);
-  if (!unknown) return;
+  const std::optional<Unknown> unknown = find_name_unknown_to(found, expected, own);
+  if (!unknown) return found;
   // Names are never taken back, so any node's yes is enough. But a node may not have heard of the latest.
   for (const Instant deadline = instant_in(hub.options().timeout); steady_now() < deadline;
        std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
-    std::optional<std::string> refusal;
+    std::optional<Unknown> refusal;
     std::vector<protocol::Ports> answers = ask_keepers_of_names(hub, question);
     answers.push_back(hub.find_ports(question, nullptr, {}));
-    for (const protocol::Ports& answer : answers) {
-      std::optional<std::string> lacking = find_name_unknown_to(answer, own);
-      if (!lacking) return;
+    for (protocol::Ports& answer : answers) {
+      std::optional<Unknown> lacking = find_name_unknown_to(answer, expected, own);
+      if (!lacking) return std::move(answer);
       if (answer.has_all_names) refusal = std::move(lacking);
     }
-    if (refusal) {
-      throw ClientError(*refusal +
-                        ". Apply code that has it first, or leave it out, or take a plain integer");
-    }
+    if (refusal) throw ClientError(fmt::format("{}. {}", refusal->what, refusal->remedy));
   }
-  throw Unavailable(*unknown + " so far: the shard that records new names is out of reach");
+  throw Unavailable(unknown->what + " so far: the shard that records new names is out of reach");
 }
 
 }  // namespace tw::client

@@ -4,10 +4,14 @@
 
 namespace tw::client {
 
-/// `found` answers the `question`. Throws ClientError unless its ports have each enumerator of the program's
-/// type, and agree with it on those and on units. A name that they lacked could later go to another value.
-void require_known_names(Hub& hub, const protocol::Question& question, const protocol::Ports& found,
-                         const Facts& declared);
+/// `found` answers the `question`. Returns it, or a later answer, once its ports have each field and
+/// enumerator of the program's type, and agree with it on those and on units. Throws ClientError otherwise,
+/// since a place or a name that they lacked could later go to something else.
+protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, protocol::Ports found,
+                                 const Schema& expected, const Facts& declared);
+
+/// The answer of the node that keeps the table of names, if it is within reach.
+std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Question& question);
 
 /// The answers of the nodes that may lead the shard which decides names and settings.
 std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question);

@@ -1,5 +1,6 @@
 #include "client/piecemeal.hpp"
 
+#include "client/known_names.hpp"
 #include "client/publisher.hpp"
 
 namespace tw::client {
@@ -51,8 +52,9 @@ std::vector<FoundPort> Piecemeal::find_ports(Client& client, const std::string& 
 }
 
 Facts Piecemeal::facts_of(Client& client, const std::string& pattern) {
-  const protocol::Ports found =
-      client.hub_->find_ports(protocol::FindPorts{.patterns = {pattern}, .only_first = true}, nullptr, {});
+  const protocol::FindPorts question{.patterns = {pattern}, .only_first = true};
+  protocol::Ports found = client.hub_->find_ports(question, nullptr, {});
+  if (!found.has_all_names) found = ask_for_all_names(*client.hub_, question).value_or(std::move(found));
   return found.facts.at(found.ports.at(0).schema);
 }
 

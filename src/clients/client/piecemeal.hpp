@@ -20,6 +20,8 @@ class PiecemealSubscription : public Subscription {
   [[nodiscard]] virtual std::uint32_t generation() const = 0;
   /// Where the shards have had it begin, so far.
   [[nodiscard]] virtual Places first_places() const = 0;
+  /// They ask the directory again for what they lack, as those of a Relay do.
+  virtual std::shared_ptr<Enumerators> enumerators_of(const Source& source) = 0;
 };
 
 /// An output or an ingress port, as the directory knows it. It has no handle.

@@ -2,7 +2,9 @@
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "client/hub.hpp"
+#include "client/known_names.hpp"
 
 namespace tw::client {
 namespace {
@@ -48,6 +50,13 @@ void PortType::learn(const std::shared_ptr<const Found>& found, std::uint32_t sc
   if (!found->declared.empty()) put_last(declared_, {found, &found->declared});
 }
 
+void PortType::learn_fields(const Facts& facts) {
+  const std::scoped_lock lock(mutex_);
+  for (const Fact& fact : facts) {
+    if (is_of_a_field(fact) && std::ranges::count(fields_, fact) == 0) fields_.push_back(fact);
+  }
+}
+
 void PortType::require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const {
   if (port.schema >= std::min(later.schemas.size(), later.facts.size()))
     throw ClientError("a node gave a malformed list of ports");
@@ -55,9 +64,10 @@ void PortType::require_alike(const protocol::Ports& later, const protocol::PortE
     return ClientError(
         fmt::format("{0} has another type ({0}{1}): {2}", port.name, difference, outdated_client));
   };
-  if (later.schemas[port.schema].nodes != schema_->nodes) throw refusal(" has other fields");
   const Facts& facts = later.facts[port.schema];
   const std::scoped_lock lock(mutex_);
+  if (!are_versions(later.schemas[port.schema], longest_version(*schema_, fields_)))
+    throw refusal(" has other fields");
   for (const auto* known : {&declared_, &told_}) {
     for (const SharedFacts& before : *known) {
       if (const auto difference = find_other_meaning(*before, facts)) throw refusal(*difference);
@@ -72,13 +82,22 @@ void PortType::require_alike(const protocol::Ports& later, const protocol::PortE
 
 std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
                                               const std::shared_ptr<PortType>& type) {
+  const protocol::FindPorts question{{std::move(port)}};
+  const auto learn = [type](protocol::Ports latest) {
+    const std::uint32_t schema = latest.ports.at(0).schema;
+    type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), schema);
+    type->learn_fields(latest.facts[schema]);
+    return std::move(latest.facts[schema]);
+  };
   return std::make_shared<Enumerators>(
-      type->latest_facts(), [hub = std::move(hub), port = std::move(port), type] {
-        protocol::Ports latest = hub->with_current(
-            [&](Hub& current) { return current.find_ports(protocol::FindPorts{{port}}, nullptr, {}); });
-        const std::uint32_t schema = latest.ports.at(0).schema;
-        type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), schema);
-        return std::move(latest.facts[schema]);
+      type->latest_facts(),
+      [=] {
+        return learn(
+            hub->with_current([&](Hub& current) { return current.find_ports(question, nullptr, {}); }));
+      },
+      [=] {
+        std::optional<protocol::Ports> latest = ask_for_all_names(*current_hub(hub), question);
+        return latest ? learn(*std::move(latest)) : Facts{};
       });
 }
 

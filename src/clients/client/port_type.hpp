@@ -28,6 +28,8 @@ class PortType {
 
   /// Adds to what it knows.
   void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
+  /// From now on it may use those of the fields.
+  void learn_fields(const Facts& facts);
   /// Throws ClientError unless `port`, which is among those of a later generation, means the same.
   void require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const;
 
@@ -36,6 +38,7 @@ class PortType {
 
   const std::shared_ptr<const Schema> schema_;
   mutable std::mutex mutex_;
+  Facts fields_;
   std::vector<SharedFacts> told_;  // The latest is last.
   std::vector<SharedFacts> declared_;
 };

@@ -9,9 +9,9 @@ SourceList::SourceList(const protocol::Ports& found, Facts declared) : declared_
 void SourceList::follow(const protocol::Ports& later, bool grows) {
   for (const protocol::PortEntry& port : later.ports) {
     if (const auto known = indexes_.find(port.name); known != indexes_.end()) {
-      types_[known->second].require_alike(later, port);
+      types_[known->second]->require_alike(later, port);
     } else if (grows) {
-      types_.front().require_alike(later, port);
+      types_.front()->require_alike(later, port);
     }
   }
   learn(later, grows);
@@ -22,13 +22,20 @@ void SourceList::learn(const protocol::Ports& ports, bool grows) {
   std::vector<Source> sources = all();
   for (const protocol::PortEntry& port : ports.ports) {
     if (const auto known = indexes_.find(port.name); known != indexes_.end()) {
-      types_[known->second].learn(found, port.schema);
+      types_[known->second]->learn(found, port.schema);
     } else if (grows) {
       const std::uint32_t index = indexes_[port.name] = sources.size();
-      sources.push_back({port.name, index, types_.emplace_back(found, port.schema).schema()});
+      sources.push_back(
+          {port.name, index, types_.emplace_back(std::make_shared<PortType>(found, port.schema))->schema()});
     }
   }
   if (sources.size() > all().size()) versions_.push_back(std::move(sources));
+}
+
+std::shared_ptr<Enumerators> SourceList::enumerators_of(const Source& source, std::shared_ptr<Hub> hub) {
+  std::shared_ptr<Enumerators>& names = enumerators_[source.index];
+  if (!names) names = make_enumerators(std::move(hub), source.name, types_.at(source.index));
+  return names;
 }
 
 SourceList::Places SourceList::places_of(const protocol::Ports& found) const {

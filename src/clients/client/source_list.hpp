@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <map>
 
@@ -25,13 +24,15 @@ class SourceList {
   [[nodiscard]] Places places_of(const protocol::Ports& found) const;
 
   [[nodiscard]] const std::vector<Source>& all() const { return versions_.back(); }
+  std::shared_ptr<Enumerators> enumerators_of(const Source& source, std::shared_ptr<Hub> hub);
 
  private:
   void learn(const protocol::Ports& ports, bool grows);
 
   const Facts declared_;
   std::list<std::vector<Source>> versions_{1};
-  std::deque<PortType> types_;  // By index.
+  std::vector<std::shared_ptr<PortType>> types_;  // By index.
+  std::map<std::uint32_t, std::shared_ptr<Enumerators>> enumerators_;
   std::map<std::string, std::uint32_t> indexes_;
 };
 

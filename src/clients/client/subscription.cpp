@@ -108,6 +108,11 @@ class ShardSubscription final : public PiecemealSubscription {
     return sources_.all();
   }
 
+  std::shared_ptr<Enumerators> enumerators_of(const Source& source) override {
+    const std::scoped_lock lock(mutex_);
+    return sources_.enumerators_of(source, hub_.shared());
+  }
+
   std::optional<Received> next(Duration wait) override {
     if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
     std::unique_lock lock = enter();

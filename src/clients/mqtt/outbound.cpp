@@ -98,8 +98,10 @@ class Outbound final : public Leg {
     for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
       for (const OutRoute& route : routes_) {
-        Enumerators* names = route.names_enums ? enumerators_[source.name].get() : nullptr;
-        targets.push_back({topic_for(route.topic, source.name), route.format, {names, route.has_nulls}});
+        Enumerators* names = enumerators_[source.name].get();
+        targets.push_back({topic_for(route.topic, source.name),
+                           route.format,
+                           {route.names_enums ? names : nullptr, route.has_nulls, names}});
       }
     }
   }

@@ -51,7 +51,8 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
     throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
   const Format format = route.format;
   if (format == Format::encoded) {
-    if (!module::conforms(schema, payload)) throw Error("the bytes are not an encoded {}", schema.name);
+    if (!module::conforms(module::version_for(schema, payload, names), payload))
+      throw Error("the bytes are not an encoded {}", schema.name);
     return {copy_of(payload)};
   }
   if (format == Format::raw) {

@@ -5,16 +5,20 @@
 #include <charconv>
 
 #include "base/ends.hpp"
+#include "base/growth.hpp"
 
 namespace tw {
 
-Enumerators::Enumerators(const Facts& facts, std::function<Facts()> ask_again)
-    : ask_again_(std::move(ask_again)) {
+Enumerators::Enumerators(const Facts& facts, std::function<Facts()> ask_again,
+                         std::function<Facts()> ask_for_fields)
+    : ask_again_(std::move(ask_again)), ask_for_fields_(std::move(ask_for_fields)) {
   learn(facts);
 }
 
 void Enumerators::learn(const Facts& facts) {
   for (const Fact& fact : facts) {
+    if (is_of_a_field(fact) && gained_fields_.insert({"", fact.subject, fact.sense}).second)
+      has_longest_ = false;
     const Subject subject{fact.subject};
     std::int64_t number = 0;
     if ((subject.topic != "name" && subject.topic != "spelling" && subject.topic != "alias") ||
@@ -63,6 +67,42 @@ std::vector<std::string> Enumerators::names_in(const std::string& field) {
     for (const auto& [number, name] : known->second.names) names.push_back(name);
   }
   return names;
+}
+
+const Schema& Enumerators::longest(const Schema& known) {
+  if (!std::exchange(has_longest_, true))
+    versions_.push_back(longest_version(known, Facts{gained_fields_.begin(), gained_fields_.end()}));
+  return is_longer(versions_.back(), known) ? versions_.back() : known;
+}
+
+void Enumerators::ask_for_field(const std::string& miss) {
+  constexpr std::size_t most_misses = 32;
+  if (const auto now = std::chrono::steady_clock::now(); now > forget_missed_fields_at_) {
+    missed_fields_.clear();
+    forget_missed_fields_at_ = now + std::chrono::minutes{1};
+  }
+  if (ask_for_fields_ && missed_fields_.size() < most_misses && missed_fields_.insert(miss).second)
+    learn(ask_for_fields_());
+}
+
+const Schema& Enumerators::version_after(const Schema& known) {
+  const std::scoped_lock lock(mutex_);
+  if (&longest(known) == &known && ask_for_fields_ && is_new_miss(std::to_string(known.nodes.size())))
+    learn(ask_for_fields_());
+  return longest(known);
+}
+
+const Schema& Enumerators::version_with(const Schema& known, const std::string& field) {
+  const auto has_it = [&](const Schema& version) {
+    for (std::size_t at = 1; at < version.nodes.size(); at = end_of(version, at)) {
+      if (version.nodes[at].field == field) return true;
+    }
+    return false;
+  };
+  if (has_it(known)) return known;
+  const std::scoped_lock lock(mutex_);
+  if (!has_it(longest(known))) ask_for_field(field);
+  return has_it(longest(known)) ? longest(known) : known;
 }
 
 }  // namespace tw

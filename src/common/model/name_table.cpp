@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/ends.hpp"
+#include "base/growth.hpp"
 
 namespace tw {
 namespace {
@@ -30,7 +31,8 @@ NameTable::NameTable(const Plan& plan) {
   for (const ShardSpec& shard : plan.shards) {
     for (std::uint32_t type = 0; type < shard.types.size(); ++type) {
       if (!facts_.contains(shard.types[type].name))
-        facts_[shard.types[type].name] = without_state(shard.planned_facts(type));
+        facts_[shard.types[type].name] =
+            with_field_facts(without_state(shard.planned_facts(type)), shard.types[type]);
     }
     const auto origins = origins_of_channels(plan, shard);
     for (const FederateSpec& federate : shard.federates) {
@@ -60,9 +62,41 @@ void NameTable::connect(const End& sender, const std::set<End>& readers) {
   std::set<End>& others = sender.type.starts_with("ingress ") ? readers_[sender] : ends;
   for (const End& reader : readers) {
     if (others.contains(reader)) continue;
+    join(sender, reader);
     for (const End& other : others) pairs_.emplace(reader, other);
     others.insert(reader);
   }
+}
+
+void NameTable::join(const End& one, const End& other) {
+  const auto group_of = [this](const End& end) {
+    auto& group = connected_[end];
+    return group ? group : group = std::make_shared<std::vector<End>>(1, end);
+  };
+  auto larger = group_of(one);
+  auto smaller = group_of(other);
+  if (larger == smaller) return;
+  if (larger->size() < smaller->size()) std::swap(larger, smaller);
+  for (const End& end : *smaller) connected_[larger->emplace_back(end)] = larger;
+}
+
+std::vector<TypeFacts> NameTable::with_shared_fields(std::span<const TypeFacts> code) const {
+  std::map<std::string, Facts> by_type;
+  std::set<std::pair<const std::vector<End>*, std::string_view>> shared;
+  for (const auto& [type, facts] : code)
+    by_type[type] = with_other_subjects(by_type[type], without_state(facts));
+  for (const auto& [type, facts] : code) {
+    for (const Fact& fact : facts) {
+      const auto group = is_of_a_field(fact) ? connected_.find({type, fact.port}) : connected_.end();
+      if (group == connected_.end() || !shared.emplace(group->second.get(), fact.subject).second) continue;
+      for (const End& end : *group->second)
+        by_type[end.type] = with_other_subjects(by_type[end.type], {{end.port, fact.subject, fact.sense}});
+    }
+  }
+  std::vector<TypeFacts> all;
+  all.reserve(by_type.size());
+  for (auto& [type, facts] : by_type) all.push_back({type, std::move(facts)});
+  return all;
 }
 
 const Facts& NameTable::of(const std::string& type) const {
@@ -72,14 +106,14 @@ const Facts& NameTable::of(const std::string& type) const {
 }
 
 void NameTable::add(std::span<const TypeFacts> claims) {
-  for (const auto& [type, facts] : claims) facts_[type] = with_other_subjects(of(type), without_state(facts));
+  for (const auto& [type, facts] : with_shared_fields(claims))
+    facts_[type] = with_other_subjects(of(type), facts);
 }
 
 std::vector<TypeFacts> NameTable::lacking(std::span<const TypeFacts> code) const {
   std::vector<TypeFacts> all;
-  for (const auto& [type, facts] : code) {
-    if (Facts more = beyond(of(type), without_state(facts)); !more.empty())
-      all.push_back({type, std::move(more)});
+  for (const auto& [type, facts] : with_shared_fields(code)) {
+    if (Facts more = beyond(of(type), facts); !more.empty()) all.push_back({type, std::move(more)});
   }
   return all;
 }
@@ -146,6 +180,17 @@ Facts NameTable::for_clients(const std::string& type, const std::string& output)
       all.push_back({end.name(), fact.subject, fact.sense});
   }
   return all;
+}
+
+Schema longest_version(const ShardSpec& shard, std::uint32_t type, const abi::PortInfo& port,
+                       std::span<const TypeFacts> claims) {
+  const std::span<const Fact> planned = about(shard.planned_facts(type), port.name);
+  Facts facts{planned.begin(), planned.end()};
+  for (const TypeFacts& claim : claims) {
+    if (claim.type == shard.types[type].name)
+      std::ranges::copy(about(claim.facts, port.name), std::back_inserter(facts));
+  }
+  return longest_version(port.schema, facts);
 }
 
 }  // namespace tw

@@ -1,9 +1,11 @@
 #pragma once
 
-// The units and enumerators that each type's ports have had in one generation: the plan's, and those that
-// nodes have claimed since. Messages of any version may still wait somewhere, so it only grows.
+// The units, enumerators and optional last fields that each type's ports have had in one generation: the
+// plan's, and those that nodes have claimed since. Messages of any version may still wait somewhere, so it
+// only grows.
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "base/facts.hpp"
@@ -15,7 +17,7 @@ class NameTable {
  public:
   explicit NameTable(const Plan& plan);
 
-  /// On a subject that the table has already, it stays as it is.
+  /// On a subject that the table has already, it stays as it is. A field goes to every connected port.
   void add(std::span<const TypeFacts> claims);
   /// What `code` says of subjects that the table has not. A State's facts are left out.
   [[nodiscard]] std::vector<TypeFacts> lacking(std::span<const TypeFacts> code) const;
@@ -41,13 +43,21 @@ class NameTable {
   };
 
   void connect(const End& sender, const std::set<End>& readers);
+  void join(const End& one, const End& other);
+  /// With each fact of a field given to all the ports that are connected with its own.
+  [[nodiscard]] std::vector<TypeFacts> with_shared_fields(std::span<const TypeFacts> code) const;
   /// Each with its remedy.
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> conflicts() const;
 
-  std::map<std::string, Facts> facts_;    // By type.
-  std::set<std::pair<End, End>> pairs_;   // They read or write the same messages.
-  std::map<End, std::set<End>> readers_;  // Of each ingress port with no driver.
+  std::map<std::string, Facts> facts_;                          // By type.
+  std::set<std::pair<End, End>> pairs_;                         // They read or write the same messages.
+  std::map<End, std::set<End>> readers_;                        // Of each ingress port with no driver.
+  std::map<End, std::shared_ptr<std::vector<End>>> connected_;  // However indirectly. Each has itself too.
   std::set<std::string> tolerated_;
 };
+
+/// Of the messages of a port of one of the shard's types, by the plan and by what its log has had claimed.
+Schema longest_version(const ShardSpec& shard, std::uint32_t type, const abi::PortInfo& port,
+                       std::span<const TypeFacts> claims);
 
 }  // namespace tw

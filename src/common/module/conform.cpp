@@ -5,7 +5,7 @@
 #include <set>
 
 #include "module/shape.hpp"
-#include "tagwarden/codec.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::module {
 namespace {
@@ -91,6 +91,20 @@ struct Checker {
     return true;
   }
 
+  /// Returns how many of a struct's fields are there.
+  std::optional<std::size_t> message() {
+    if (!can_grow(schema)) return schema.nodes.empty() || value(0) ? std::optional{0U} : std::nullopt;
+    std::size_t present = 0;
+    bool has_ended = false;
+    for (std::size_t at = 1; at < schema.nodes.size(); at = end_of(schema, at)) {
+      const bool is_optional = schema.nodes[at].kind == Kind::optional;
+      has_ended = has_ended || (is_optional && rest.empty());
+      if (has_ended ? !is_optional : !value(at)) return std::nullopt;
+      present += has_ended ? 0 : 1;
+    }
+    return present;
+  }
+
   bool value(std::size_t position) {
     const Schema::Node& node = schema.nodes.at(position);
     switch (node.kind) {
@@ -149,12 +163,25 @@ std::vector<std::uint32_t> dicts_in(const Schema& schema, const Facts& facts) {
 }
 
 bool repeats_a_key(const Schema& schema, std::span<const std::uint32_t> dicts, ByteView bytes) {
-  return !dicts.empty() && !Checker{.schema = schema, .rest = bytes, .dicts = dicts}.value(0);
+  return !dicts.empty() && !Checker{.schema = schema, .rest = bytes, .dicts = dicts}.message();
+}
+
+std::optional<Extent> extent_of(const Schema& schema, ByteView message) {
+  Checker checker{schema, message};
+  const std::optional<std::size_t> fields = checker.message();
+  if (!fields || !(can_grow(schema) ? may_be_later_fields(checker.rest) : checker.rest.empty()))
+    return std::nullopt;
+  return Extent{*fields, message.size() - checker.rest.size()};
 }
 
 bool conforms(const Schema& schema, ByteView bytes) {
-  Checker checker{schema, bytes};
-  return (schema.nodes.empty() || checker.value(0)) && checker.rest.empty();
+  const std::optional<Extent> extent = extent_of(schema, bytes);
+  return extent && extent->bytes == bytes.size();
+}
+
+bool may_be_of_later_version(const Schema& schema, ByteView bytes) {
+  const std::optional<Extent> extent = extent_of(schema, bytes);
+  return extent && extent->bytes < bytes.size();
 }
 
 }  // namespace tw::module

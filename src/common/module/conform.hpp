@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "tagwarden/bytes.hpp"
@@ -7,9 +8,21 @@
 
 namespace tw::module {
 
-/// Whether `bytes` are exactly one value of the schema, so that decoding them cannot fail.
-/// It allocates nothing. A schema with no nodes takes no bytes.
+/// The part of a message that a schema knows.
+struct Extent {
+  std::size_t fields = 0;  // Of a struct. An earlier version lacks some of the optional ones at its end.
+  std::size_t bytes = 0;   // A later version has more.
+};
+
+/// None if the message is of no version of the schema. It allocates nothing.
+std::optional<Extent> extent_of(const Schema& schema, ByteView message);
+
+/// Whether `bytes` are exactly one value of the schema, or of an earlier version of it, so that decoding them
+/// cannot fail. A schema with no nodes takes no bytes.
 bool conforms(const Schema& schema, ByteView bytes);
+
+/// Whether a later version of the schema could have made them, and this one could not.
+bool may_be_of_later_version(const Schema& schema, ByteView bytes);
 
 /// Whether it says that Python reads a list as a dict, which no schema shows.
 bool marks_a_dict(const Fact& fact);

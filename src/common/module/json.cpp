@@ -10,8 +10,9 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "base/text.hpp"
+#include "module/conform.hpp"
 #include "module/shape.hpp"
-#include "tagwarden/codec.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::module {
 namespace {
@@ -141,9 +142,10 @@ Json read_value(const Schema& schema, std::size_t position, ByteView& in, const 
       value = Json::object();
       for (std::size_t i = 0, child = position + 1; i < node.count; ++i, child = end_of(schema, child)) {
         const std::string& field = schema.nodes.at(child).field;
-        Json inner = read_value(schema, child, in, {&path, field}, style);
-        if (style.has_nulls || !inner.is_null() || schema.nodes[child].kind != Kind::optional)
-          value[field] = std::move(inner);
+        const bool is_optional = schema.nodes[child].kind == Kind::optional;
+        const bool is_lacking = position == 0 && is_optional && in.empty();
+        Json inner = is_lacking ? Json{} : read_value(schema, child, in, {&path, field}, style);
+        if (style.has_nulls || !inner.is_null() || !is_optional) value[field] = std::move(inner);
       }
       return value;
     default:
@@ -300,16 +302,31 @@ struct Encoder {
 Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults, Enumerators* names = nullptr,
                   const std::function<void(const std::string&)>* unknown = nullptr) {
   static const Schema no_fields{.nodes = {{.kind = Kind::record}}};
-  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}, unknown, names};
+  const Schema* version = schema.nodes.empty() ? &no_fields : &schema;
+  if (names != nullptr && value.is_object() && can_grow(schema)) {
+    for (const auto& entry : value.items()) version = &names->version_with(*version, entry.key());
+  }
+  Encoder encoder{*version, {}, unknown, names};
   encoder.write(0, value, {}, defaults);
   return std::move(encoder.out);
 }
 
 }  // namespace
 
-Json to_json(const Schema& schema, ByteView bytes, JsonStyle style) {
+const Schema& version_for(const Schema& schema, ByteView bytes, Enumerators* names) {
+  const Schema* version = &schema;
+  while (names != nullptr && may_be_of_later_version(*version, bytes)) {
+    const Schema& longer = names->version_after(*version);
+    if (&longer == std::exchange(version, &longer)) break;
+  }
+  return *version;
+}
+
+Json to_json(const Schema& known, ByteView bytes, JsonStyle style) {
+  const Schema& schema = version_for(known, bytes, style.fields);
   Json value = schema.nodes.empty() ? Json::object() : read_value(schema, 0, bytes, {}, style);
-  if (!bytes.empty()) throw Error("{} bytes are left over after the value", bytes.size());
+  if (!(can_grow(schema) ? may_be_later_fields(bytes) : bytes.empty()))
+    throw Error("{} bytes are left over after the value", bytes.size());
   return value;
 }
 

@@ -11,11 +11,13 @@
 #include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "base/installation.hpp"
 #include "base/loading.hpp"
 #include "module/beside.hpp"
 #include "module/child/proxy.hpp"
 #include "module/detach.hpp"
+#include "module/one_version.hpp"
 #include "module/whole.hpp"
 
 namespace tw::module {
@@ -34,7 +36,7 @@ class LoadedType final : public abi::Type, public FactSource {
       : type_(std::move(type)),
         source_(std::move(source)),
         meanings_(std::move(meanings)),
-        facts_(with_short_names(std::move(facts))) {}
+        facts_(with_field_facts(with_short_names(std::move(facts)), type_->info())) {}
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
@@ -101,6 +103,9 @@ abi::Catalog library_types(void* library, const fs::path& path) {
   }
   abi::Catalog catalog;
   ask(path, [&] { fill(catalog); });
+  if (dlsym(library, "tagwarden_reads_every_version") == nullptr) {
+    for (std::shared_ptr<const abi::Type>& type : catalog.types) type = fed_with_its_own_version(type);
+  }
   return catalog;
 }
 

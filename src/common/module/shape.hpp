@@ -5,22 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "tagwarden/schema.hpp"
+#include "base/growth.hpp"
 
 namespace tw::module {
 
-/// The position just past the node at `position` and all its descendants.
-inline std::size_t end_of(const Schema& schema, std::size_t position) {
-  for (std::size_t open = 1; open > 0; --open) {
-    const Schema::Node& node = schema.nodes.at(position++);
-    if (node.kind == Schema::Kind::record) {
-      open += node.count;
-    } else if (node.kind >= Schema::Kind::list) {
-      ++open;
-    }
-  }
-  return position;
-}
+using tw::end_of;
 
 /// Calls `visit` with a zero of the C++ type behind a numeric kind. Returns false for any other kind.
 template <class Visit>

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "base/growth.hpp"
 #include "base/overloaded.hpp"
 #include "config/pattern.hpp"
 #include "config/roster.hpp"
@@ -121,10 +122,11 @@ class PortList {
     std::uint32_t& number = known->second;
     if (!added) return number;
     Facts facts = table_.for_clients(type, output.name);
+    Schema schema = longest_version(output.schema, about(table_.of(type), output.name));
     for (; number < ports_.schemas.size(); ++number) {
-      if (ports_.schemas[number] == output.schema && ports_.facts[number] == facts) return number;
+      if (ports_.schemas[number] == schema && ports_.facts[number] == facts) return number;
     }
-    ports_.schemas.push_back(output.schema);
+    ports_.schemas.push_back(std::move(schema));
     ports_.facts.push_back(std::move(facts));
     return number;
   }

@@ -6,10 +6,12 @@
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "config/allowance.hpp"
 #include "config/limits.hpp"
 #include "config/pairing.hpp"
 #include "config/ports.hpp"
+#include "config/versions.hpp"
 #include "module/conform.hpp"
 #include "module/load.hpp"
 #include "tagwarden/describe.hpp"
@@ -95,6 +97,8 @@ class Wiring {
     }
   }
 
+  void share_fields() { versions_.add_facts(federation_.facts); }
+
  private:
   PortEnd resolve(const Value& text, Side side) {
     const PortPattern pattern = PortPattern::parse(as_text(text));
@@ -157,7 +161,10 @@ class Wiring {
       Facts& known = facts[draft_.type_of(sender).name];
       known = with_other_subjects(known, more);
     }
-    if (output.schema == input.schema) return match_meanings(sender, output, *to.end.bank, input);
+    if (output.schema.name == input.schema.name && are_versions(output.schema, input.schema)) {
+      versions_.connect(draft_.type_of(sender).name, output, draft_.type_of(*to.end.bank).name, input);
+      return match_meanings(sender, output, *to.end.bank, input);
+    }
     // The two languages have their own names for numbers and lists.
     const bool python =
         draft_.type_of(sender).python || draft_.type_of(*to.end.bank).python || sender.ingress;
@@ -212,6 +219,7 @@ class Wiring {
         by_clients ? client_meanings_.try_emplace(&sender, taken).first->second : meanings_of(sender, output);
     if (sent == nullptr || *sent == *taken) return;
     const auto [one, other] = std::ranges::mismatch(*sent, *taken);
+    if (output.schema != input.schema && (one == sent->end() || other == taken->end())) return;
     throw Error("{}.{} and {}.{} carry different types named {}: one has {} where the other has {}",
                 sender.name(), output.name, receiver.name(), input.name, input.schema.name,
                 one == sent->end() ? "a plain number" : *one,
@@ -348,6 +356,7 @@ class Wiring {
   }
 
   Draft& draft_;
+  Versions versions_;
   std::map<const Bank*, const std::vector<std::string>*> client_meanings_;  // Of each port's first receiver.
   /// By sender, output and slot. A type's input is known by where its facts are.
   std::map<std::tuple<const Bank*, FederateId, std::uint16_t, std::uint32_t>, std::map<const Fact*, NamedEnd>>
@@ -368,6 +377,7 @@ void read_wiring(Draft& draft, const Section& root) {
   Wiring wiring{draft};
   const std::vector<Section> connects = root.listed("connect");
   for (const Section& section : connects) wiring.connect(section);
+  wiring.share_fields();
   for (const Section& section : root.named("subscriber")) wiring.subscribe(section);
   if (connects.empty() && draft.problems.any()) return;  // The heading itself may be what is wrong.
   for (const Bank& bank : draft.banks) {

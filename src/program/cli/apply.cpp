@@ -171,8 +171,8 @@ void list_modules(const apply::Edit& edit, const abi::Catalog& catalog,
 }
 
 /// Returns the objections to them.
-std::vector<std::string> claim_enumerators(const Plan& stored, std::span<const TypeFacts> migrated,
-                                           const abi::Catalog& catalog, apply::Coordinator& coordinator) {
+std::vector<std::string> claim_names(const Plan& stored, std::span<const TypeFacts> migrated,
+                                     const abi::Catalog& catalog, apply::Coordinator& coordinator) {
   std::map<std::string, TypeFacts> used;
   for (const ShardSpec& shard : stored.shards) {
     for (const abi::TypeInfo& planned : shard.types) {
@@ -362,8 +362,10 @@ Application apply_file(const ApplyOptions& options) {
         "mend`";
   if (objection && options.may_stop) return with_stop();
   if (objection) application.obstacles.push_back(std::move(*objection));
-  if (application.obstacles.empty() && !edit.replacements().empty())
-    application.obstacles = claim_enumerators(stored, fetched.names, loaded.catalog, coordinator);
+  if (application.obstacles.empty() && !edit.replacements().empty()) {
+    application.obstacles = claim_names(stored, fetched.names, loaded.catalog, coordinator);
+    if (options.may_stop && !application.obstacles.empty()) return with_stop();
+  }
   if (application.obstacles.empty() && !outdated.empty()) {
     remark(fmt::format(
         "Drivers, and sinks with a command_period, keep their code on {} until `tagwarden restart`. --stop "

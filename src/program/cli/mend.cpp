@@ -134,14 +134,15 @@ void check_enumerators(const Plan& stored, std::span<const TypeFacts> migrated, 
   if (!table.lacking(code).empty()) {
     if (!coordinator.read_edition())
       throw Unavailable(
-          "the file's code has enumerators that the plan has not, and the shard that knows of later ones is "
+          "the file's code has enumerators or fields that the plan has not, and the shard that knows of "
+          "later ones is "
           "out of reach");
     table.add(coordinator.claims());
   }
   if (const std::vector<std::string> objections = table.objections(code); !objections.empty())
     throw Error("{}", objections.front());
   if (const std::vector<TypeFacts> added = table.lacking(code); !added.empty())
-    throw Error("the file's {} has new enumerators, which only `tagwarden apply` can bring",
+    throw Error("the file's {} has new enumerators or fields, which only `tagwarden apply` can bring",
                 added.front().type);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/ends.hpp"
 #include "base/error.hpp"
+#include "base/growth.hpp"
 #include "base/text.hpp"
 #include "cli/output.hpp"
 #include "client/piecemeal.hpp"
@@ -49,6 +50,7 @@ class JsonSpool {
   std::uint64_t send(const nlohmann::json& value) {
     Facts facts = spool_.facts();
     if (!can_encode(value, facts)) facts = ask_for_facts();
+    if (is_longer(longest_version(schema_, facts), schema_)) schema_ = latest_schema();
     Enumerators names{facts, [] { return Facts{}; }};
     const Bytes payload = module::from_json(schema_, value, &names);
     // A bare number does not say what it counts.
@@ -74,6 +76,16 @@ class JsonSpool {
     } catch (const ClientError&) {
       return spool_.facts();
     }
+  }
+
+  /// The file takes a new field when the spool connects.
+  [[nodiscard]] Schema latest_schema() const {
+    try {
+      if (!is_longer(spool_.schema(Duration{}), schema_)) spool_.flush(std::chrono::seconds{5});
+    } catch (const ClientError& error) {
+      remark(error.what());
+    }
+    return spool_.schema(Duration{});
   }
 
   RawSpool& spool_;

@@ -5,6 +5,7 @@
 #include "base/text.hpp"
 #include "cli/connect.hpp"
 #include "cli/output.hpp"
+#include "client/piecemeal.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
 
@@ -24,11 +25,13 @@ struct TailOptions {
 
 std::atomic<bool> interrupted = false;
 
-void print(const Received& message, const std::string& cursor) {
+void print(const Received& message, Subscription& subscriber) {
+  const auto names = dynamic_cast<client::PiecemealSubscription&>(subscriber).enumerators_of(*message.source);
   fmt::print("{{\"id\":{},\"port\":{},\"tag\":{},\"value\":{},\"cursor\":\"{}\"}}\n",
              json_line(nlohmann::json(message.id())), json_line(nlohmann::json(message.source->name)),
              json_line(tag_json(message.tag)),
-             json_line(module::to_json(*message.source->schema, message.payload)), cursor);
+             json_line(module::to_json(*message.source->schema, message.payload, {.fields = names.get()})),
+             subscriber.cursor());
 }
 
 void tail(TailOptions options) {
@@ -62,7 +65,7 @@ void tail(TailOptions options) {
       ++unflushed;
     }
     if (message) {
-      print(*message, subscriber->cursor());
+      print(*message, *subscriber);
       --options.count;
       ++unflushed;
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/growth.hpp"
 #include "folder/files.hpp"
 #include "folder/kept_names.hpp"
 #include "folder/older_modules.hpp"
@@ -52,6 +53,11 @@ std::vector<TypeFacts> unplanned_names(const folder::FolderView& folder, const a
   std::ranges::move(table.add_fitting(noted), std::back_inserter(names));
   if (const std::vector<std::string> objections = table.objections(code); !objections.empty())
     throw Error("{}", describe_misfits(objections, "beside the code that has run in it, its host's code"));
+  if (const std::vector<TypeFacts> grown = claimed_fields(table.lacking(code)); !grown.empty()) {
+    throw Error(
+        "in its host's code, {}.{} has gained a field. Start with the earlier code, and then apply this",
+        grown.front().type, grown.front().facts.front().port);
+  }
   std::ranges::move(table.lacking(code), std::back_inserter(names));
   std::map<std::string, Facts> by_type;
   for (const auto& [type, facts] : names) by_type[type] = with_other_subjects(by_type[type], facts);

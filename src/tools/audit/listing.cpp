@@ -1,7 +1,9 @@
 #include "audit/listing.hpp"
 
+#include "base/growth.hpp"
 #include "base/json.hpp"
 #include "history/tenure_text.hpp"
+#include "model/name_table.hpp"
 #include "module/json.hpp"
 #include "skew/text.hpp"
 
@@ -83,6 +85,20 @@ bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
   }
   return filter_.kinds.contains(kind) &&
          (!filter_.origin || filter_.span == WallSpan{} || filter_.span.contains(*filter_.origin + clock_));
+}
+
+void Listing::learn(std::span<const TypeFacts> claims) {
+  for (TypeFacts& claim : claimed_fields(claims)) {
+    if (std::ranges::count(fields_, claim) > 0) continue;
+    fields_.push_back(std::move(claim));
+    schemas_.clear();
+  }
+}
+
+const Schema& Listing::schema_of(std::uint32_t federate, const abi::PortInfo& port) {
+  const auto [known, is_new] = schemas_.try_emplace(&port);
+  if (is_new) known->second = longest_version(wiring_.spec(), wiring_.federate(federate).type, port, fields_);
+  return known->second;
 }
 
 void Listing::note_holder(const history::Tenure& tenure) {
@@ -171,14 +187,14 @@ void Listing::on(const history::Emit& emit) {
   list("message", writer,
        {{"output", name},
         {"tag", tag_json(emit.tag)},
-        {"value", module::to_json(wiring_.type(writer).outputs[port].schema, emit.payload)}});
+        {"value", module::to_json(schema_of(writer, wiring_.type(writer).outputs[port]), emit.payload)}});
 }
 
 void Listing::on(const history::Effect& effect) {
   if (!wanted("effect", effect.federate)) return;
   Json details = connection(effect.federate, effect.input);
-  const Source& source = graph_.sources(wiring_.federate(effect.federate).id)[effect.input];
-  const Schema& schema = graph_.type(source.sender).outputs[source.output].schema;
+  const std::uint16_t port = wiring_.federate(effect.federate).inputs.at(effect.input).port;
+  const Schema& schema = schema_of(effect.federate, wiring_.type(effect.federate).inputs[port]);
   details.update({{"tag", tag_json(effect.tag)},
                   {"tardy", effect.tardy},
                   {"value", module::to_json(schema, effect.payload)}});

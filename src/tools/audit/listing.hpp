@@ -72,6 +72,12 @@ class Listing {
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);
   void on(const history::Move& move);
+  void on(const history::Claim& claim) { learn(claim.types); }
+  void on(const history::Checkpoint& checkpoint) { learn(checkpoint.claims); }
+
+  void learn(std::span<const TypeFacts> claims);
+  /// The longest version of the port's messages that the log has told of.
+  const Schema& schema_of(std::uint32_t federate, const abi::PortInfo& port);
 
   void note_holder(const history::Tenure& tenure);
   [[nodiscard]] bool wanted(std::string_view kind, std::uint32_t federate = none) const;
@@ -92,7 +98,9 @@ class Listing {
   std::vector<std::string> holders_;   // The latest of each federate in a seat.
   std::set<std::uint32_t> concerned_;  // With a holder in the filter: the federates that are its own now.
   std::map<std::uint32_t, std::uint64_t> missed_;  // The count that was last listed for each spare.
-  history::Reader reader_{{}};                     // Of the entry that is being fed.
+  std::vector<TypeFacts> fields_;
+  std::map<const abi::PortInfo*, Schema> schemas_;
+  history::Reader reader_{{}};  // Of the entry that is being fed.
   Index entry_ = 0;
   Time clock_{};
   history::Bearing bearing_;

@@ -97,10 +97,11 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
     const auto is_checked = [&](const Fact& fact) {
       return type.kind == abi::Kind::ingress && module::marks_a_dict(fact);
     };
-    const Facts& planned =
-        stored.shards[lineage.before.shard(was).id].planned_facts(lineage.before.federate(was).type);
+    const Facts planned = with_field_facts(
+        stored.shards[lineage.before.shard(was).id].planned_facts(lineage.before.federate(was).type),
+        lineage.before.type(was));
     for (const Fact& fact : beyond(planned, lineage.after.facts(is))) {
-      if (is_checked(fact) || (!fact.port.empty() && !about(known, fact.port).empty()))
+      if (is_checked(fact) || is_of_a_field(fact) || (!fact.port.empty() && !about(known, fact.port).empty()))
         return Edit{"type grown", type.name, fmt::format("{}{} is {}", fact.port, fact.subject, fact.sense)};
     }
     for (const Fact& fact : beyond(lineage.after.facts(is), known)) {

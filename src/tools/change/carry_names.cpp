@@ -60,7 +60,13 @@ void carry_names(const Crossing& crossing) {
     }
   }
   const Plan& plan = crossing.after.plan();
-  crossing.heirs[decider_among(plan.shards)].tables.claims = NameTable{plan}.add_fitting(earlier);
+  NameTable table{plan};
+  // Apart from the enumerators, since an objection to one of those does not free a field's place.
+  std::vector<TypeFacts> claims = table.add_fitting(claimed_fields(earlier));
+  for (const ShardSpec& shard : plan.shards)
+    crossing.heirs[shard.id].tables.claims = fields_of(shard.types, claims);
+  std::ranges::move(table.add_fitting(earlier), std::back_inserter(claims));
+  crossing.heirs[decider_among(plan.shards)].tables.claims = std::move(claims);
 }
 
 }  // namespace tw::change

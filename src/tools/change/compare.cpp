@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "change/edited_rows.hpp"
 #include "change/fields.hpp"
 
@@ -25,7 +26,17 @@ void add(std::vector<T>& all, std::vector<T> more) {
   std::ranges::move(more, std::back_inserter(all));
 }
 
-/// The planner's, and no setting. Only a derived one has leeway.
+/// Each port whose messages are only another version gets the earlier one's.
+abi::TypeInfo with_versions_of(const abi::TypeInfo& before, abi::TypeInfo after) {
+  for (const auto side : {&abi::TypeInfo::inputs, &abi::TypeInfo::outputs, &abi::TypeInfo::actions}) {
+    for (std::size_t port = 0; port < std::min((before.*side).size(), (after.*side).size()); ++port) {
+      const Schema& earlier = (before.*side)[port].schema;
+      if (Schema& schema = (after.*side)[port].schema; are_versions(earlier, schema))
+        schema.nodes = earlier.nodes;
+    }
+  }
+  return after;
+}
 
 bool same_widths(const Atlas& before, FederateId was, const Atlas& after, FederateId is) {
   const FederateSpec& old = before.federate(was);
@@ -275,7 +286,7 @@ std::vector<Edit> compare(const abi::TypeInfo& before, const abi::TypeInfo& afte
     edits.push_back({"state migrated", after.name,
                      fmt::format("from version {} to {}", before.state_version, after.state_version)});
   }
-  report(edits, "type changed", after.name, fields.differing(before, after));
+  report(edits, "type changed", after.name, fields.differing(before, with_versions_of(before, after)));
   return edits;
 }
 

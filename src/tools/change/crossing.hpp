@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "change/carry.hpp"
 #include "change/lineage.hpp"
 #include "history/subscribers.hpp"
@@ -20,10 +20,10 @@ struct Crossing {
   const Lineage& lineage;
   std::set<std::string> may_shift;  // Federates, as they were, whose states do not depend on their slots.
 
-  /// A type may be renamed, but its fields may not, nor may their values mean anything else.
+  /// A type may be renamed, and gain or lose optional last fields. No field or value may mean anything else.
   [[nodiscard]] bool reads_alike(FederateId was, const abi::PortInfo& old_port, FederateId is,
                                  const abi::PortInfo& port) const {
-    return old_port.schema.nodes == port.schema.nodes &&
+    return are_versions(old_port.schema, port.schema) &&
            !contradiction(about(before.facts(was), old_port.name), about(after.facts(is), port.name));
   }
 

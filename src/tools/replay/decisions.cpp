@@ -96,7 +96,7 @@ Decisions::Json Decisions::value_of(const abi::PortInfo& port, const Facts& fact
     names = enumerators_.try_emplace({&facts, &port}, Facts{own.begin(), own.end()}, [] { return Facts{}; })
                 .first;
   }
-  return module::to_json(port.schema, payload, {.names = &names->second});
+  return module::to_json(port.schema, payload, {.names = &names->second, .fields = &names->second});
 }
 
 Decisions::Json Decisions::seen_in(const abi::Turn& turn, std::uint32_t federate, const Facts& facts) {

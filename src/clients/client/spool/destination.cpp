@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/growth.hpp"
+#include "client/known_names.hpp"
 #include "client/publisher.hpp"
 #include "client/spool/first_tag.hpp"
 #include "model/session_homes.hpp"
@@ -135,15 +137,20 @@ class PortOfSpool final : public SpoolDestination {
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
                                                    const SpoolOptions& options,
                                                    const std::optional<RawSpool::Type>& type,
-                                                   std::span<const SpoolAddress> former) {
+                                                   std::span<const SpoolAddress> former,
+                                                   const std::optional<Schema>& of_file) {
   std::set<ShardId> former_shards;
   for (const SpoolAddress& address : former) {
     if (const std::optional<ShardId> shard = shard_with(*hub, address)) former_shards.insert(*shard);
   }
   // Otherwise each vehicle of a fleet would be told of every other's seat.
   const protocol::FindPorts wanted{.patterns = {options.port}, .only_first = !options.pool.empty()};
-  const protocol::Ports found =
-      hub->find_ports(wanted, type ? &type->schema : nullptr, type ? type->facts : Facts{});
+  protocol::Ports found = hub->find_ports(wanted, nullptr, {});
+  if (type) found = with_known_names(*hub, wanted, std::move(found), type->schema, type->facts);
+  // Its own node may not have heard of the latest fields.
+  if (const Schema& told = found.schemas.at(found.ports.at(0).schema);
+      !found.has_all_names && (type ? of_file && is_longer(*of_file, told) : can_grow(told)))
+    found = ask_for_all_names(*hub, wanted).value_or(std::move(found));
   if (options.pool.empty() && found.ports.size() != 1)
     throw ClientError(fmt::format("{} names {} ports, not one", options.port, found.ports.size()));
   if (found.ports.at(0).ingress == protocol::Ingress::no)
@@ -151,10 +158,10 @@ std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& h
   auto destination = std::make_unique<PortOfSpool>(hub, options, found, std::move(former_shards));
   const SpoolDestination::Identity& port = destination->identity();
   if (port.client_tags && !has_first_tag(port.schema)) {
-    throw ClientError(fmt::format(
-        "{} carries {}, which cannot say that it is a correction. A spool needs its last field to "
-        "be first_tag, an optional duration",
-        options.port, port.schema.name));
+    throw ClientError(
+        fmt::format("{} carries {}, which cannot say that it is a correction. A spool needs first_tag, an "
+                    "optional duration, with only optional fields after it",
+                    options.port, port.schema.name));
   }
   return destination;
 }
@@ -164,7 +171,7 @@ bool has_moved(const std::shared_ptr<Hub>& hub, const SpoolAddress& from, const 
   if (shard_with(*hub, from)) return false;
   const SpoolDestination::Identity port = find_destination(hub, to, std::nullopt, {})->identity();
   return (notes.federations.empty() || notes.origin == port.origin) &&
-         (!notes.schema || notes.schema->nodes == port.schema.nodes);
+         (!notes.schema || are_versions(*notes.schema, port.schema));
 }
 
 }  // namespace tw::client

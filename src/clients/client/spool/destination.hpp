@@ -53,7 +53,8 @@ class SpoolDestination {
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
                                                    const SpoolOptions& options,
                                                    const std::optional<RawSpool::Type>& type,
-                                                   std::span<const SpoolAddress> former);
+                                                   std::span<const SpoolAddress> former,
+                                                   const std::optional<Schema>& of_file = {});
 
 /// Whether this is the federation of the notes, and has a port of their type at `to`, and none at `from`.
 bool has_moved(const std::shared_ptr<Hub>& hub, const SpoolAddress& from, const SpoolOptions& to,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/ends.hpp"
+#include "base/growth.hpp"
 
 namespace tw::client {
 namespace {
@@ -24,6 +25,7 @@ SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::
     : notes_{.destination = address_text(options)},
       name_(options.file.string()),
       saving_span_(std::max<Duration>(options.keep / 32, std::chrono::seconds{5})),
+      has_own_type_(type.has_value()),
       records_(options.file) {
   const std::string destination = notes_.destination;
   if (!records_.is_new()) load();
@@ -34,7 +36,7 @@ SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::
     notes.former_destinations.push_back(std::exchange(notes.destination, destination));
   }
   if (type) {
-    take_shape(notes, type->schema);
+    take_shape(notes, type->schema, true);
     notes.of_program = with_short_names(type->facts);
   }
   // Messages from before there were eras go by the first facts that the file has had.
@@ -121,14 +123,15 @@ bool SpoolFile::end_doubt() noexcept {
   return true;
 }
 
-void SpoolFile::take_shape(spooled::Notes& notes, const Schema& schema) const {
+void SpoolFile::take_shape(spooled::Notes& notes, const Schema& schema, bool encodes) const {
   if (!notes.schema) notes.schema = schema;
-  if (notes.schema->nodes != schema.nodes) {
+  if (!are_versions(*notes.schema, schema)) {
     throw ClientError(
         fmt::format("{} is a spool of {}, which does not have the shape of {}. Another type "
                     "needs another file",
                     name_, notes.schema->name, schema.name));
   }
+  if (encodes && is_longer(schema, *notes.schema)) notes.schema = schema;
 }
 
 std::vector<spooled::Era>::const_iterator SpoolFile::era_of(std::int64_t message) const {
@@ -205,7 +208,7 @@ void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& sc
   spooled::Notes notes = notes_;
   if (!notes.federations.empty() && origin != notes.origin)
     throw ClientError(name_ + " is the spool for another federation");
-  take_shape(notes, schema);
+  take_shape(notes, schema, !has_own_type_);
   if (notes.of_port.empty()) eras_.front().meaning.presumed = facts;
   notes.of_port = facts;
   if (notes.federations.empty() || federation != notes.federations.back()) {

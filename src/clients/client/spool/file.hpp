@@ -100,7 +100,8 @@ class SpoolFile {
   /// For a federation that may have gone back to before that sign-off.
   void record_lacking_sign_off();
   void move_saved(spooled::Place through, Duration now);
-  void take_shape(spooled::Notes& notes, const Schema& schema) const;
+  /// The file keeps the longest version by which anyone `encodes` its messages.
+  void take_shape(spooled::Notes& notes, const Schema& schema, bool encodes) const;
   [[nodiscard]] std::vector<spooled::Era>::const_iterator era_of(std::int64_t message) const;
   [[nodiscard]] bool is_set_aside(std::int64_t number) const;
   /// The one that comes right after the place, if one does.
@@ -109,6 +110,7 @@ class SpoolFile {
   spooled::Notes notes_;
   std::string name_;
   Duration saving_span_;  // What is saved within it is pruned together.
+  bool has_own_type_;     // Otherwise the program encodes by the port's.
   spooled::Records records_;
   spooled::Head head_;
   std::deque<spooled::SignOff> sign_offs_;  // Those that are not pruned.

@@ -1,33 +1,38 @@
 #include "client/spool/first_tag.hpp"
 
+#include "base/growth.hpp"
 #include "module/conform.hpp"
+#include "tagwarden/codec.hpp"
 
 namespace tw::client {
 namespace {
 
-std::size_t children_of(const Schema::Node& node) {
-  using enum Schema::Kind;
-  if (node.kind == record) return node.count;
-  return node.kind == list || node.kind == optional || node.kind == array ? 1 : 0;
+/// The version that ends just before `first_tag`.
+std::optional<Schema> before_first_tag(const Schema& schema) {
+  if (!can_grow(schema)) return std::nullopt;
+  Schema before = shortest_version(schema);
+  for (std::size_t at = before.nodes.size(); at < schema.nodes.size(); ++before.nodes.front().count) {
+    if (schema.nodes[at].field == "first_tag" && schema.nodes.at(at + 1).kind == Schema::Kind::duration)
+      return before;
+    for (const std::size_t end = end_of(schema, at); at < end; ++at) before.nodes.push_back(schema.nodes[at]);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-bool has_first_tag(const Schema& schema) {
-  const std::vector<Schema::Node>& nodes = schema.nodes;
-  if (nodes.size() < 3 || nodes.front().kind != Schema::Kind::record) return false;
-  std::size_t at = 1;
-  for (std::size_t left = nodes.front().count - 1; left > 0 && at < nodes.size(); ++at)
-    left = left - 1 + children_of(nodes[at]);
-  return at == nodes.size() - 2 && nodes[at].field == "first_tag" &&
-         nodes[at].kind == Schema::Kind::optional && nodes.back().kind == Schema::Kind::duration;
-}
+bool has_first_tag(const Schema& schema) { return before_first_tag(schema).has_value(); }
 
 void set_first_tag(const Schema& schema, Bytes& value, Time first) {
-  Bytes filled{value.begin(), value.end() - 1};
+  const Schema before = before_first_tag(schema).value();
+  const module::Extent front = module::extent_of(before, value).value();
+  ByteView rest = ByteView{value}.subspan(front.bytes);
+  if (!rest.empty() && take(rest, 1)[0] == 1) return;
+  Bytes filled = copy_of(ByteView{value}.first(front.bytes));
+  filled.resize(filled.size() + before.nodes.front().count - front.fields);
   encode(filled, std::optional{first});
-  // It conforms just if the last byte was an empty optional.
-  if (module::conforms(schema, filled)) value = std::move(filled);
+  append(filled, rest);
+  value = std::move(filled);
 }
 
 }  // namespace tw::client

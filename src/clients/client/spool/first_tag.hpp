@@ -1,6 +1,6 @@
 #pragma once
 
-// A correction carries the tag that it should have had in its last field.
+// A correction carries the tag that it should have had in one of its optional last fields.
 
 #include "tagwarden/codec.hpp"
 #include "tagwarden/schema.hpp"

@@ -104,6 +104,11 @@ void SpoolSender::flush(Duration timeout) {
     throw MessageRefused(refused->number, refused->what());
 }
 
+std::optional<Schema> SpoolSender::known_schema() {
+  const std::scoped_lock lock(mutex_);
+  return file_.notes().schema;
+}
+
 Schema SpoolSender::schema(Duration timeout) {
   std::unique_lock lock(mutex_);
   wait_until(lock, timeout, [&] { return file_.notes().schema.has_value(); });
@@ -248,6 +253,19 @@ bool SpoolSender::work() {
   return !due.is_all;
 }
 
+void SpoolSender::leave_out_unknown_fields(const Schema& of_port, SpoolFile::Message& message) {
+  if (!module::may_be_of_later_version(of_port, message.payload)) return;
+  const Schema own = known_schema().value();
+  if (!module::conforms(own, message.payload)) return;
+  const std::size_t known = module::extent_of(of_port, message.payload).value().bytes;
+  const auto is_absent = [](std::uint8_t flag) { return flag == 0; };
+  if (std::ranges::all_of(ByteView{message.payload}.subspan(known), is_absent))
+    return message.payload.resize(known);
+  throw ClientError(
+      fmt::format("message {} has the field \"{}\" or a later one, and waits until {} has it too",
+                  message.number, own.nodes.at(of_port.nodes.size()).field, options_.port));
+}
+
 // The shard would refuse such a one in every session, and all after it with it.
 bool SpoolSender::set_aside_faulty(const Shift& shift, SpoolFile::Due& due) {
   if (due.messages.empty()) return false;
@@ -255,6 +273,7 @@ bool SpoolSender::set_aside_faulty(const Shift& shift, SpoolFile::Due& due) {
   std::vector<spooled::SetAside> faulty;
   const Translation translation{type, due.meaning, destination_->identity().facts};
   for (SpoolFile::Message& message : due.messages) {
+    if (!message.is_damaged) leave_out_unknown_fields(type, message);
     if (message.is_damaged) {
       faulty.push_back({message.number, spooled::Fault::damaged});
     } else if (!module::conforms(type, message.payload)) {

@@ -36,6 +36,7 @@ class SpoolSender {
   std::uint64_t taken();
   std::uint64_t unsaved();
   Schema schema(Duration timeout);
+  std::optional<Schema> known_schema();
   Facts facts();
   std::vector<SpoolAddress> former_addresses();
 
@@ -70,6 +71,8 @@ class SpoolSender {
   void settle(const std::optional<spooled::Count>& of_latest = {});
   void begin_shift(const SpoolFile::Due& due);
   /// Translates the others for the port. Returns whether there were any.
+  /// For a message of a later version than the port's. Throws ClientError if that would lose a value.
+  void leave_out_unknown_fields(const Schema& of_port, SpoolFile::Message& message);
   bool set_aside_faulty(const Shift& shift, SpoolFile::Due& due);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
   void send_silence(Shift& shift, Time now);

@@ -22,7 +22,8 @@ class RawSpool::Running {
             try {
               const bool goes_by_hub = std::exchange(needs_learnt_nodes_, false);
               hub_ = current_hub(goes_by_hub ? hub_->connect_again() : connect_afresh(connect));
-              sender.attach(client::find_destination(hub_, options, type, sender.former_addresses()));
+              sender.attach(client::find_destination(hub_, options, type, sender.former_addresses(),
+                                                     sender.known_schema()));
               needs_learnt_nodes_ = goes_by_hub;
               serve(stop);
             } catch (const std::exception& error) {

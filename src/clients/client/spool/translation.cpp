@@ -114,7 +114,7 @@ bool Translation::copy(std::size_t position, const std::string& path, ByteView& 
   if (node.kind == list) copy_items(pass_on<std::uint32_t>(in, out));
   if (node.kind == array) copy_items(node.count);
   if (node.kind == record) {
-    for (std::size_t left = node.count; left > 0 && is_sound;
+    for (std::size_t left = node.count; left > 0 && is_sound && !(path.empty() && in.empty());
          --left, position = module::end_of(schema_, position))
       is_sound = copy(position, path + '.' + schema_.nodes.at(position).field, in, out);
   }

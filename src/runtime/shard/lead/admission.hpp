@@ -41,6 +41,7 @@ class Admission {
   /// For as long as the present stop stands. A client that works off a backlog would keep it from its rest.
   void turn_away_late_tags() { closed_stop_ = parts_.state.stop; }
   [[nodiscard]] const IngressDesk& ingress() const { return ingress_; }
+  IngressTypes& ingress_types() { return ingress_.types(); }
 
   /// Frames wait that the shard now needs.
   [[nodiscard]] bool has_due() const {

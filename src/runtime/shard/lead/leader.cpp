@@ -48,7 +48,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       sinks_(parts_, state_, tables_, clock_log_),
       snapshotter_(parts_, state_, tables_, engine_, gate_, round),
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
-      settings_(parts_, engine_, sinks_, tables_, epoch_,
+      settings_(parts_, engine_, sinks_, admission_.ingress_types(), tables_, epoch_,
                 [this] {
                   cycle_.forget_slack();
                   runner_.wake();

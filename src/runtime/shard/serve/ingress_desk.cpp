@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/growth.hpp"
 #include "base/prefetch.hpp"
 #include "base/text.hpp"
 #include "model/member_name.hpp"
@@ -52,8 +53,8 @@ IngressDesk::IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables
   for (const abi::TypeInfo& type : parts.spec.types) {
     Port& port = of_type.emplace_back();
     if (type.kind != abi::Kind::ingress) continue;
-    port.schema = &type.outputs[0].schema;
-    port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
+    port.schema = &types_.longest(of_type.size() - 1);
+    port.plain_size = static_cast<std::uint32_t>(module::plain_size(shortest_version(*port.schema)));
     port.dicts = module::dicts_in(*port.schema, parts.spec.planned_facts(of_type.size() - 1));
   }
   for (const FederateSpec& federate : parts.spec.federates) {
@@ -306,7 +307,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
     return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
                        max_payload_bytes);
   }
-  if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
+  if ((plain_size == 0 || item.payload->size() != plain_size) && !module::conforms(*schema, *item.payload))
     return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
   if (module::repeats_a_key(*schema, dicts, *item.payload))
     return fmt::format("{} takes a {}, and this has one key twice", port.name, schema->name);
@@ -324,6 +325,11 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
       too_far_ahead(item.federate, earliest));
 }
 
+bool IngressDesk::may_have_unknown_fields(const protocol::ItemView& item) const {
+  return item.payload && item.federate < ports_.size() && is_port(item.federate) &&
+         module::may_be_of_later_version(*ports_[item.federate].schema, *item.payload);
+}
+
 bool IngressDesk::is_stale(const protocol::ItemView& item, Time sent_at) const {
   if (sent_at == forever || !item.payload || item.tag) return false;
   const Duration stale_after = parts_.spec.federates[item.federate].ingress.stale_after;
@@ -338,7 +344,7 @@ void IngressDesk::tell_further_faults(ClientId client, const protocol::Refused& 
   for (std::size_t later = 1; rest.left() > 0 && all.items.size() < most_refusals_at_once; ++later) {
     const protocol::ItemView item = rest.take();
     if (only_keeps_place(item) || unsettled.contains(item.federate)) continue;
-    if (auto fault = fault_in(item, client, session, permit)) {
+    if (auto fault = may_have_unknown_fields(item) ? std::nullopt : fault_in(item, client, session, permit)) {
       all.items.push_back({first.number + later, false, std::move(*fault)});
     } else {
       unsettled.insert(item.federate);
@@ -457,8 +463,15 @@ void IngressDesk::publish(ClientId client, protocol::Items items, const protocol
       refusal = {number, false,
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
     } else if (auto fault = fault_in(item, client, connection->session, permit)) {
-      refusal = {number, false, std::move(*fault)};
-      tell_further_faults(client, refusal.value(), items, connection->session, permit);
+      const bool waits =
+          may_have_unknown_fields(item) && types_.puts_off(before, number, number + items.left());
+      refusal = {number, waits, std::move(*fault)};
+      if (waits) {
+        refusal->reason += ", unless the type has just gained a field";
+        excuse_unsaved(*connection, number);
+      } else {
+        tell_further_faults(client, refusal.value(), items, connection->session, permit);
+      }
     } else if (overflows(item.federate)) {
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {

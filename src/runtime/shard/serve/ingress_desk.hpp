@@ -11,6 +11,7 @@
 #include "protocol/seat_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
 #include "shard/serve/command_window.hpp"
+#include "shard/settings/ingress_types.hpp"
 
 namespace tw::shard {
 
@@ -60,6 +61,7 @@ class IngressDesk {
   /// Since this desk was opened.
   [[nodiscard]] Contact last_contact(std::uint32_t port) const;
   [[nodiscard]] Time opened_at() const { return opened_at_; }
+  IngressTypes& types() { return types_; }
 
  private:
   /// All that checking a message needs, close together.
@@ -114,6 +116,7 @@ class IngressDesk {
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item, ClientId client,
                                                     const std::string& session,
                                                     const protocol::Permit& permit) const;
+  [[nodiscard]] bool may_have_unknown_fields(const protocol::ItemView& item) const;
   /// Whether a stamp would hide that it has been on its way for longer than its port's `stale_after`.
   [[nodiscard]] bool is_stale(const protocol::ItemView& item, Time sent_at) const;
   /// `rest` are the items that follow the refused one in its Publish.
@@ -152,6 +155,7 @@ class IngressDesk {
   LeaderParts parts_;
   order::Engine& engine_;
   Tables& tables_;
+  IngressTypes types_{parts_};
   Time opened_at_ = engine_.now();
   std::set<std::uint64_t> unresumed_;  // The holders of the sessions that it found.
   std::vector<Port> ports_;            // By federate.

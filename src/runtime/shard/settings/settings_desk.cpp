@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/growth.hpp"
+
 namespace tw::shard {
 
 void SettingsDesk::expire() {
@@ -57,11 +59,13 @@ protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
 std::optional<SettingsAnswer> SettingsDesk::answer(ShardId shard, const SettingsQuestion& question) {
   expire();
   const bool is_news = edition_.version > question.version;
-  if (!is_news && !question.holds) return std::nullopt;
+  if (!is_news && !question.holds && !question.doubt) return std::nullopt;
   SettingsAnswer answer{question.version, edition_.version, open_ ? open_->proposal : next_};
   const auto part = std::ranges::lower_bound(edition_.parts, shard, {}, &history::EditionPart::shard);
   if (is_news && part != edition_.parts.end() && part->shard == shard) answer.packed = part->packed;
   if (is_news) answer.shared = edition_.shared;
+  answer.fields = claimed_fields(tables_.claims);
+  answer.doubt = question.doubt;
   return answer;
 }
 

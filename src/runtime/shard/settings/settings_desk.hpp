@@ -8,18 +8,27 @@
 
 namespace tw::shard {
 
+/// A leader has put off that many messages, whose last fields it does not know.
+struct Doubt {
+  Index epoch = 0;  // Its first entry.
+  std::uint64_t count = 0;
+};
+
 struct SettingsQuestion {
   std::uint64_t version = 0;  // The asker's.
-  bool holds = false;         // Otherwise it needs an answer only if there is a later version.
+  bool holds = false;         // Without this or a doubt, it needs an answer only if there is a later version.
+  std::optional<Doubt> doubt{};
 };
 
 /// It is sent once all that it says is committed.
 struct SettingsAnswer {
   std::uint64_t asked_with = 0;  // The question's version.
   std::uint64_t version = 0;
-  history::Proposal ended_before;  // Each earlier proposal is void, or decided by that version.
-  Bytes packed;                    // The asker's part, if the version is news to it and it has one.
-  history::SharedSettings shared;  // If it is news.
+  history::Proposal ended_before;   // Each earlier proposal is void, or decided by that version.
+  Bytes packed;                     // The asker's part, if the version is news to it and it has one.
+  history::SharedSettings shared;   // If it is news.
+  std::vector<TypeFacts> fields{};  // All that have been claimed.
+  std::optional<Doubt> doubt{};     // The question's.
 };
 
 class SettingsDesk {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/growth.hpp"
 #include "old_formats/edition.hpp"
 #include "order/settings.hpp"
 #include "shard/worker/envelope.hpp"
@@ -44,10 +45,12 @@ void add_bindings(const order::State& state, order::Binder& binder, protocol::Se
 }  // namespace
 
 SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, const SinkFeed& sinks,
-                               Tables& tables, Index epoch, std::function<void()> wake)
+                               IngressTypes& ingress, Tables& tables, Index epoch, std::function<void()> wake)
     : parts_(parts),
       engine_(engine),
       sinks_(sinks),
+      ingress_(ingress),
+      epoch_(epoch),
       tables_(tables),
       desk_(parts, tables, epoch),
       wake_(std::move(wake)) {
@@ -116,7 +119,8 @@ void SettingsKeeper::ask() {
   if (incoming_ && !awaited_module_) return;  // A later version may do without the code.
   const ShardId self = parts_.spec.id;
   ask_at_ = parts_.copy.monotonic() + between_questions(self);
-  const SettingsQuestion question{settings_.version, settings_.hold.has_value()};
+  SettingsQuestion question{settings_.version, settings_.hold.has_value()};
+  if (ingress_.is_in_doubt()) question.doubt = {epoch_, ingress_.doubts()};
   const StopPlan& plan = parts_.copy.options.stop_plan;
   if (parts_.copy.decides_stops()) return on_question(parts_.copy.self, self, question);
   parts_.copy.stop_line.tell_decider(
@@ -128,13 +132,19 @@ void SettingsKeeper::on_question(WorkerAddress from, ShardId its_shard, const Se
   const std::optional<SettingsAnswer> answer = desk_.answer(its_shard, question);
   if (!answer) return;
   Bytes frame = to_shard(Envelope::Kind::settings_answer, its_shard, parts_.spec.id, *answer);
-  parts_.after_commit(
-      [&line = parts_.copy.stop_line, from, frame = std::move(frame)] { line.tell(from, frame); });
+  const auto send = [&line = parts_.copy.stop_line, from, frame = std::move(frame)] {
+    line.tell(from, frame);
+  };
+  // A deposed leader would deny the fields that its heir has taken.
+  question.doubt ? parts_.after_fresh_commit(send) : parts_.after_commit(send);
 }
 
 void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
   // An earlier leader on this worker had a version that was never committed, and was not sent its part.
   if (answer.asked_with > settings_.version) return;
+  std::ranges::move(fields_of(parts_.spec.types, answer.fields), std::back_inserter(incoming_fields_));
+  if (answer.doubt && answer.doubt->epoch == epoch_)
+    doubts_answered_ = std::max(doubts_answered_, answer.doubt->count);
   if (answer.version > (incoming_ ? incoming_->version : settings_.version)) {
     Incoming incoming{answer.version, answer.shared};
     if (!answer.packed.empty()) incoming.left = order::unpack_settings(parts_.spec, answer.packed);
@@ -202,7 +212,24 @@ bool SettingsKeeper::take(history::NewSettings& settings) {
   return true;
 }
 
+void SettingsKeeper::take_fields() {
+  for (TypeFacts& news : std::exchange(incoming_fields_, {})) {
+    for (const TypeFacts& known : tables_.claims) {
+      if (known.type == news.type) news.facts = beyond(known.facts, news.facts);
+    }
+    if (news.facts.empty()) continue;
+    const history::Claim claim{{std::move(news)}};
+    parts_.note(claim);
+    tables_.apply(claim);
+    wake_();
+  }
+  ingress_.follow_claims();
+  ingress_.settle(std::exchange(doubts_answered_, 0));
+}
+
 Duration SettingsKeeper::poll(Duration now) {
+  if (!incoming_fields_.empty() || doubts_answered_ != 0) [[unlikely]]
+    take_fields();
   const bool ends_hold = settings_.hold && settings_.hold->proposal < ended_before_;
   if (!incoming_ && !ends_hold) [[likely]]
     return forever;

@@ -4,6 +4,7 @@
 // been decided reaches every shard whatever becomes of `apply`.
 
 #include "shard/serve/sink_feed.hpp"
+#include "shard/settings/ingress_types.hpp"
 #include "shard/settings/settings_desk.hpp"
 
 namespace tw::shard {
@@ -17,8 +18,8 @@ concept SettingsRequest =
 class SettingsKeeper {
  public:
   /// `wake` is called once settings have changed.
-  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, const SinkFeed& sinks, Tables& tables,
-                 Index epoch, std::function<void()> wake);
+  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, const SinkFeed& sinks,
+                 IngressTypes& ingress, Tables& tables, Index epoch, std::function<void()> wake);
 
   void serve(ClientId client, const protocol::GetSettings& asked);
   void serve(ClientId client, const protocol::ProposeSettings& asked);
@@ -56,9 +57,13 @@ class SettingsKeeper {
   /// The first time that a release may still give another binding.
   [[nodiscard]] Time first_open_time(std::uint32_t federate) const;
   [[nodiscard]] std::vector<history::Rebind> rebinds_for(const history::NewSettings& settings) const;
+  /// Logs the fields that its types have gained, before any step or message can have them.
+  void take_fields();
   /// Returns false, having logged nothing, if a module is not at hand.
   bool take(history::NewSettings& settings);
-  [[nodiscard]] bool needs_answer() const { return settings_.hold || settings_.version < wanted_; }
+  [[nodiscard]] bool needs_answer() const {
+    return settings_.hold || settings_.version < wanted_ || ingress_.is_in_doubt();
+  }
   [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
   /// Refuses the request unless this shard decides.
   bool decides_for(ClientId client);
@@ -66,6 +71,8 @@ class SettingsKeeper {
   const LeaderParts& parts_;
   order::Engine& engine_;
   const SinkFeed& sinks_;
+  IngressTypes& ingress_;
+  Index epoch_;
   Tables& tables_;
   history::ShardSettings& settings_ = tables_.settings;
   SettingsDesk desk_;
@@ -73,7 +80,9 @@ class SettingsKeeper {
   std::optional<CodeId> awaited_module_;
   Duration awaited_since_ = forever;
   std::optional<Incoming> incoming_;
-  history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
+  std::vector<TypeFacts> incoming_fields_;
+  std::uint64_t doubts_answered_ = 0;  // They are settled once those fields are logged.
+  history::Proposal ended_before_;     // As in the answers so far, whose versions are logged or incoming.
   Duration look_for_code_at_ = Duration::min();
   Duration ask_at_ = Duration::min();
   std::uint64_t wanted_ = 0;  // An `apply` has said that this version is decided.
