@@ -42,7 +42,7 @@ struct Expected {
 
 /// For a port whose type the program has not declared. Returns whether it has gained fields that `codec`
 /// lacked.
-inline bool grow(SharedCodec& codec, Enumerators& names) {
+inline bool take_later_version(SharedCodec& codec, Enumerators& names) {
   const SharedCodec known = codec;
   const Schema* longer = unlocked([&] { return &names.version_after(known->schema()); });
   if (longer != &known->schema()) codec = std::make_shared<Codec>(*longer);

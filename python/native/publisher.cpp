@@ -118,7 +118,8 @@ class PythonPublisher {
       return SharedCodec { port.codec } -> encode(out, value);
     } catch (const py::value_error&) {
       if (!port.may_grow ||
-          !grow(port.codec, *dynamic_cast<client::Relay&>(*publisher_.get()).enumerators_of(port.raw)))
+          !take_later_version(port.codec,
+                              *dynamic_cast<client::Relay&>(*publisher_.get()).enumerators_of(port.raw)))
         throw;
     }
     out.clear();

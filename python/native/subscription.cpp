@@ -119,8 +119,8 @@ class PythonSubscription {
     SharedCodec codec = codecs_[received.source->index];
     while (!codecs_by_schema_.is_declared() &&
            module::may_be_of_later_version(codec->schema(), received.payload) &&
-           grow(codec, *dynamic_cast<client::PiecemealSubscription&>(*subscription_.get())
-                            .enumerators_of(*received.source)))
+           take_later_version(codec, *dynamic_cast<client::PiecemealSubscription&>(*subscription_.get())
+                                          .enumerators_of(*received.source)))
       codecs_[received.source->index] = codec;
     const py::object value = codec->decode(received.payload);
     return make_message(message_type_, {value, py::cast(received.tag), names_[received.source->index]},

@@ -27,6 +27,19 @@ target_compile_definitions(code_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>
                                              VERSIONS="$<TARGET_FILE_DIR:versions_1>"
                                              SLOW_SYNCS="$<TARGET_FILE:slow_syncs>"
                                              COUNTING_MODULE="" BOOKS_MODULE="")
+foreach(name clerk_1 clerk_2 clerk_3 clerk_4 clerk_1_strict printer_1 printer_2 printer_3 printer_4 printer_1_strict
+             printer_2_strict)
+  string(REGEX MATCH "[0-9]" version ${name})
+  tagwarden_module(${name} module/moves.cpp)
+  target_compile_definitions(${name} PRIVATE VERSION=${version})
+  if(name MATCHES "printer")
+    target_compile_definitions(${name} PRIVATE SINK_ALONE)
+  endif()
+  if(name MATCHES "strict")
+    target_compile_definitions(${name} PRIVATE ONE_VERSION)
+  endif()
+  add_dependencies(code_test ${name})
+endforeach()
 add_dependencies(code_test product slow_syncs versions_1 versions_2 versions_3 versions_4 versions_5
                  stays_1 stays_2 stays_3 stays_4 stays_5 stays_6 stays_7 till_1 till_5 till_6 till_7 till_8
                  tariffs_1 tariffs_2 tariffs_3 tariffs_4 standing_1 standing_2 standing_3)

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "module/conform.hpp"
 #include "tagwarden/facts.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::module {
 namespace {
@@ -101,10 +102,53 @@ TEST(Conforms, AgreesWithTheDecodersOnDamagedValues) {
     if (random() % 4 == 0) bytes.resize(random() % (bytes.size() + 4), 0);
     const bool valid = succeeds<DecodeError>([&] { from_bytes<Route>(bytes); });
     ASSERT_EQ(conforms(schema, bytes), valid);
-    ASSERT_EQ(succeeds<Error>([&] { to_json(schema, bytes); }), valid);
+    const bool is_of_some_version = succeeds<DecodeError>([&] { from_message<Route>(bytes); });
+    ASSERT_EQ(may_be_of_later_version(schema, bytes), is_of_some_version && !valid);
+    ASSERT_EQ(succeeds<Error>([&] { to_json(schema, bytes); }), is_of_some_version);
     ++verdicts[valid ? 1 : 0];
   }
   EXPECT_THAT(verdicts, testing::Each(testing::Gt(1'000)));
+}
+
+struct First {
+  std::optional<bool> early;
+  Stop stop;
+};
+struct Second {
+  std::optional<bool> early;
+  Stop stop;
+  std::optional<std::int8_t> wind = 5;
+};
+struct Third {
+  std::optional<bool> early;
+  Stop stop;
+  std::optional<std::int8_t> wind;
+  std::optional<Stop> next;
+};
+
+TEST(Conforms, TakesEachEarlierVersionAndNothingElse) {
+  const Schema schema = schema_of<Third>();
+  std::mt19937 random{1};
+  std::array<int, 3> versions{};
+  for (int round = 0; round < 20'000; ++round) {
+    Bytes bytes(random() % 11);
+    for (std::uint8_t& byte : bytes) byte = random() % 8 == 0 ? 2 : random() % 2;
+    const std::array is{succeeds<DecodeError>([&] { from_bytes<First>(bytes); }),
+                        succeeds<DecodeError>([&] { from_bytes<Second>(bytes); }),
+                        succeeds<DecodeError>([&] { from_bytes<Third>(bytes); })};
+    ASSERT_EQ(conforms(schema, bytes), is[0] || is[1] || is[2]);
+    ASSERT_EQ(extent_of(schema, bytes).has_value(),
+              succeeds<DecodeError>([&] { from_message<Third>(bytes); }));
+    if (!conforms(schema, bytes)) continue;
+    ++versions.at(std::ranges::find(is, true) - is.begin());
+    const auto all = from_message<Third>(bytes);
+    ASSERT_EQ(from_message<Second>(bytes).wind, all.wind);
+    ASSERT_EQ(to_bytes(from_message<First>(bytes)), to_bytes(First{all.early, all.stop}));
+    ASSERT_EQ(to_json(schema, bytes), to_json(schema, to_bytes(all)));
+    ASSERT_EQ(to_json(schema_of<First>(), bytes).size(), 2);
+    ASSERT_TRUE(!is[0] || (!all.wind && !all.next));
+  }
+  EXPECT_THAT(versions, testing::Each(testing::Gt(200)));
 }
 
 enum class Lamp : std::int8_t { off = -1, amber, green };
