@@ -1,4 +1,4 @@
-# Defines Tagwarden::sdk, Tagwarden::client, Tagwarden::tagwarden and tagwarden_module().
+# Defines Tagwarden::sdk, Tagwarden::client, Tagwarden::c, Tagwarden::tagwarden and tagwarden_module().
 include(CMakeFindDependencyMacro)
 find_dependency(Boost 1.81 CONFIG)
 find_dependency(Threads)

@@ -41,8 +41,15 @@ execute_process(COMMAND gzip -9nf ${CMAKE_CURRENT_BINARY_DIR}/tagwarden.1 COMMAN
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tagwarden.1.gz DESTINATION share/man/man1 COMPONENT runtime)
 install(FILES debian/lintian-overrides DESTINATION share/lintian/overrides RENAME tagwarden COMPONENT runtime)
 
+tagwarden_package(c libtagwarden-c1 libs "The client alone, for programs in C and in languages that call it.")
+set(CPACK_DEBIAN_C_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers ${CMAKE_CURRENT_BINARY_DIR}/c/shlibs)
+file(CONFIGURE OUTPUT c/shlibs CONTENT "libtagwarden-c 1 libtagwarden-c1 (>= ${PROJECT_VERSION})\n")
+tagwarden_package(c_dev libtagwarden-c-dev libdevel "The header and the pkg-config file of the client for C.")
+set(CPACK_DEBIAN_C_DEV_PACKAGE_DEPENDS "libtagwarden-c1 (= ${PROJECT_VERSION})")
+
 tagwarden_package(dev tagwarden-dev libdevel "Headers and CMake files for writing federates and clients in C++.")
-set(CPACK_DEBIAN_DEV_PACKAGE_DEPENDS "${runtime}, cmake, g++ | c++-compiler, libboost1.81-dev, libgtest-dev, make")
+set(CPACK_DEBIAN_DEV_PACKAGE_DEPENDS
+    "${runtime}, libtagwarden-c-dev, cmake, g++ | c++-compiler, libboost1.81-dev, libgtest-dev, make")
 
 if(TARGET python_package)
   tagwarden_package(python python3-tagwarden python "The Python client, and what a node needs to run Python federates.")

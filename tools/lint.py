@@ -15,7 +15,7 @@ from typing import Iterator
 
 ROOT = Path(__file__).resolve().parent.parent
 CODE_FOLDERS = [".ci", "bench", "examples", "include", "packaging", "python", "src", "tests", "tools"]
-SUFFIXES = {".cpp": "c++", ".hpp": "c++", ".py": "python", ".sh": "shell"}
+SUFFIXES = {".c": "c++", ".cpp": "c++", ".h": "c++", ".hpp": "c++", ".py": "python", ".sh": "shell"}
 
 
 @dataclass

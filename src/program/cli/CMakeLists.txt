@@ -5,8 +5,10 @@ tagwarden_library(cli USES
   tw_backup
   tw_base
   tw_black_box
+  tw_c_header
   tw_change
   tw_client
+  tw_directory
   tw_doctor
   tw_health
   tw_launch

@@ -28,6 +28,7 @@ void add_force_off(CLI::App& app);
 void add_readmit(CLI::App& app);
 void add_apply(CLI::App& app);
 void add_plan(CLI::App& app);
+void add_types(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
 void add_mark(CLI::App& app);

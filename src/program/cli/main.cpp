@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   tw::cli::add_force_off(app);
   tw::cli::add_readmit(app);
   tw::cli::add_plan(app);
+  tw::cli::add_types(app);
   tw::cli::add_verify(app);
   tw::cli::add_history(app);
   tw::cli::add_mark(app);

@@ -16,9 +16,7 @@ void add_plan(CLI::App& app) {
 
 Exit codes: 0 it was planned; 1 the files have problems.)");
   command->callback([options] {
-    const Cluster cluster = options->cluster_file.empty() ? config::local_cluster(options->nodes)
-                                                          : config::read_cluster(options->cluster_file);
-    const config::Prepared prepared = config::prepare(options->file, cluster);
+    const config::Prepared prepared = config::prepare(options->file, cluster_of(*options));
     const plan::Summary summary = plan::summarize(prepared.federation, prepared.plan);
     fmt::print("{}", options->json ? plan::summary_json(summary) : plan::summary_text(summary));
   });

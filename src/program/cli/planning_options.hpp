@@ -1,11 +1,12 @@
 #pragma once
 
-// Options that `check`, `plan` and `doctor` share.
+// Options that `check`, `plan`, `types` and `doctor` share.
 
 #include <string>
 
 #include "cli/command.hpp"
 #include "config/limits.hpp"
+#include "config/load.hpp"
 
 namespace tw::cli {
 
@@ -16,7 +17,13 @@ struct PlanningOptions {
   bool json = false;
 };
 
-inline void add_planning_options(CLI::App& command, PlanningOptions& options) {
+/// Throws Error.
+inline Cluster cluster_of(const PlanningOptions& options) {
+  return options.cluster_file.empty() ? config::local_cluster(options.nodes)
+                                      : config::read_cluster(options.cluster_file);
+}
+
+inline void add_file_options(CLI::App& command, PlanningOptions& options) {
   command.add_option("file", options.file, "The federation file")->required()->type_name("FILE");
   CLI::Option* cluster =
       command.add_option("--cluster", options.cluster_file, "The cluster file to plan for")
@@ -25,6 +32,10 @@ inline void add_planning_options(CLI::App& command, PlanningOptions& options) {
       ->check(CLI::Range(1U, config::limits::nodes))
       ->capture_default_str()
       ->excludes(cluster);
+}
+
+inline void add_planning_options(CLI::App& command, PlanningOptions& options) {
+  add_file_options(command, options);
   command.add_flag("--json", options.json, "Print the result as JSON");
 }
 

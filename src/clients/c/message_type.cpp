@@ -1,0 +1,161 @@
+#include "c/message_type.hpp"
+
+#include "c/calls.hpp"
+
+namespace tw::c {
+namespace {
+
+void check_room(const Bytes& out, std::size_t count, std::size_t each) {
+  if (count > max_payload_bytes || out.size() + count * each > max_payload_bytes)
+    throw BadArgument("the message is larger than {} bytes", max_payload_bytes);
+}
+
+/// Most runs are one number, which is quicker to copy than to call `memcpy` for.
+void copy_run(std::uint8_t* to, const std::uint8_t* from, std::size_t size) {
+  if (size == 8) {
+    std::memcpy(to, from, 8);
+  } else if (size == 4) {
+    std::memcpy(to, from, 4);
+  } else if (size == 1) {
+    *to = *from;
+  } else {
+    std::memcpy(to, from, size);
+  }
+}
+
+void encode_value(Bytes& out, const Shape& shape, const std::uint8_t* value);
+
+// NOLINTNEXTLINE(misc-no-recursion)
+void encode_items(Bytes& out, const Shape& item, const std::uint8_t* items, std::size_t count) {
+  check_room(out, count, item.least_encoded);
+  if (item.is_flat()) return append(out, {items, count * item.size});
+  if (item.runs.empty()) {
+    for (; count > 0; --count, items += item.size) encode_value(out, item, items);
+    return;
+  }
+  for (std::uint8_t* to = grow(out, count * item.least_encoded); count > 0; --count, items += item.size) {
+    for (const Shape::Run& run : item.runs) {
+      copy_run(to, items + run.offset, run.size);
+      if (run.is_boolean) std::transform(to, to + run.size, to, [](std::uint8_t byte) { return byte != 0; });
+      to += run.size;
+    }
+  }
+}
+
+void encode_value(Bytes& out, const Shape& shape, const std::uint8_t* value) {  // NOLINT(misc-no-recursion)
+  if (!shape.runs.empty()) {
+    encode_items(out, shape, value, 1);
+  } else if (shape.kind == Schema::Kind::record) {
+    for (const Shape& part : shape.parts) encode_value(out, part, value + part.offset);
+  } else if (shape.kind == Schema::Kind::array) {
+    encode_items(out, shape.parts[0], value, shape.count);
+  } else if (shape.kind == Schema::Kind::optional) {
+    encode(out, *value != 0);
+    if (*value != 0) encode_value(out, shape.parts[0], value + shape.parts[0].offset);
+  } else {
+    Items items;
+    std::memcpy(&items, value, sizeof items);
+    if (items.data == nullptr && items.count > 0)
+      throw BadArgument("the message has a string or list \"{}\" of {} at NULL", shape.field, items.count);
+    check_room(out, items.count, 1);
+    encode(out, static_cast<std::uint32_t>(items.count));
+    const auto* const data = static_cast<const std::uint8_t*>(items.data);
+    shape.parts.empty() ? append(out, {data, items.count})
+                        : encode_items(out, shape.parts[0], data, items.count);
+  }
+}
+
+void decode_value(ByteView& in, const Shape& shape, std::uint8_t* value, MessageMemory& memory);
+
+// NOLINTNEXTLINE(misc-no-recursion)
+void decode_items(ByteView& in, const Shape& item, std::uint8_t* items, std::size_t count,
+                  MessageMemory& memory) {
+  if (item.runs.empty()) {
+    for (; count > 0; --count, items += item.size) decode_value(in, item, items, memory);
+    return;
+  }
+  const ByteView bytes = take(in, count * item.least_encoded);
+  if (item.is_flat()) return void(std::ranges::copy(bytes, items));
+  for (const std::uint8_t* from = bytes.data(); count > 0; --count, items += item.size) {
+    for (const Shape::Run& run : item.runs) {
+      if (run.is_boolean && *std::max_element(from, from + run.size) > 1)
+        throw DecodeError("a boolean is neither 0 nor 1");
+      copy_run(items + run.offset, from, run.size);
+      from += run.size;
+    }
+  }
+}
+
+Items decode_sequence(ByteView& in, const Shape& shape, MessageMemory& memory) {  // NOLINT(misc-no-recursion)
+  std::uint32_t count = 0;
+  decode(in, count);
+  if (shape.parts.empty()) {
+    const ByteView text = take(in, count);
+    std::uint8_t* const copy = memory.take(text.size() + 1);
+    *std::ranges::copy(text, copy).out = 0;
+    return {copy, count};
+  }
+  const Shape& item = shape.parts[0];
+  if (count * item.least_encoded > in.size()) throw DecodeError("a list is longer than its bytes");
+  std::uint8_t* const items = memory.take(count * item.size);
+  decode_items(in, item, items, count, memory);
+  return {items, count};
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+void decode_value(ByteView& in, const Shape& shape, std::uint8_t* value, MessageMemory& memory) {
+  if (!shape.runs.empty()) {
+    decode_items(in, shape, value, 1, memory);
+  } else if (shape.kind == Schema::Kind::record) {
+    for (const Shape& part : shape.parts) decode_value(in, part, value + part.offset, memory);
+  } else if (shape.kind == Schema::Kind::array) {
+    decode_items(in, shape.parts[0], value, shape.count, memory);
+  } else if (shape.kind == Schema::Kind::optional) {
+    bool is_present = false;
+    decode(in, is_present);
+    std::memset(value, 0, shape.size);
+    *value = is_present ? 1 : 0;
+    if (is_present) decode_value(in, shape.parts[0], value + shape.parts[0].offset, memory);
+  } else {
+    const Items items = decode_sequence(in, shape, memory);
+    std::memcpy(value, &items, sizeof items);
+  }
+}
+
+}  // namespace
+
+std::uint8_t* MessageMemory::take(std::size_t size) {
+  constexpr std::size_t alignment = 8;
+  const std::size_t start = std::exchange(taken_, taken_ + (size / alignment + 1) * alignment);
+  return taken_ <= room_.size() ? room_.data() + start : overflow_.emplace_back(size + 1).data();
+}
+
+void MessageMemory::clear() {
+  overflow_.clear();
+  if (const std::size_t needed = std::exchange(taken_, 0); needed > room_.size()) room_ = Bytes(needed);
+}
+
+MessageType::MessageType(const char* text)
+    : Description(parse_description(text_of(text, "type"))), shape_(shape_of(schema)) {}
+
+void MessageType::check(const void* value, std::size_t size) const {
+  if (value == nullptr) throw BadArgument("the message is NULL");
+  if (size != shape_.size)
+    throw BadArgument("the message has {} bytes, but a {} has {}", size, schema.name, shape_.size);
+}
+
+void MessageType::encode(Bytes& out, const void* value, std::size_t size) const {
+  check(value, size);
+  out.clear();
+  encode_value(out, shape_, static_cast<const std::uint8_t*>(value));
+  check_room(out, 0, 0);
+}
+
+const void* MessageType::decode(ByteView in, MessageMemory& memory) const {
+  std::uint8_t* const value = memory.take(shape_.size);
+  decode_value(in, shape_, value, memory);
+  if (!in.empty()) throw DecodeError("bytes are left over after the value");
+  return value;
+}
+
+}  // namespace tw::c

@@ -1,0 +1,1 @@
+tagwarden_library(c_header USES tw_base tw_c)
