@@ -33,7 +33,8 @@ enum class Kind : std::uint32_t {
   in_terminal,
   dated,
   suspected,
-  unloadable
+  unloadable,
+  change
 };
 
 template <class Record, class Visit>
@@ -142,6 +143,16 @@ void Legacy::keep(ShardId shard, KeptLog log) { append({.kind = Kind::kept, .sub
 std::optional<KeptLog> Legacy::kept(ShardId shard) const {
   const auto found = kept_.find(shard);
   return found == kept_.end() ? std::nullopt : std::optional{found->second};
+}
+
+void Legacy::set_change(std::uint64_t token) { append({.kind = Kind::change, .code = token}); }
+
+std::uint64_t Legacy::change() const {
+  std::uint64_t token = 0;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::change) token = record.code;
+  }
+  return token;
 }
 
 std::vector<Verdict> Legacy::verdicts() const {

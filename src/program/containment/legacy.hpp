@@ -63,6 +63,10 @@ class Legacy {
   /// That shard's copy was a full member when it was closed, so the next process need not doubt that log.
   void keep(ShardId shard, KeptLog log);
   [[nodiscard]] std::optional<KeptLog> kept(ShardId shard) const;
+  /// The node has run without a break since it took the order of that change, so it has forgotten nothing
+  /// that it has said about it. Zero for none.
+  void set_change(std::uint64_t token);
+  [[nodiscard]] std::uint64_t change() const;
   /// This process has replaced another, and was not started by an operator.
   [[nodiscard]] bool is_inherited() const { return inherited_; }
   /// The working folder and the environment, as they were before any users' code ran.

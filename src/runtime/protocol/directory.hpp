@@ -129,6 +129,13 @@ struct PrepareChange {
   bool withdraws = false;
 };
 
+/// The node sets that much of its disk aside for each stage of a change, for `change_lease` or as long as it
+/// is prepared for that change. With no sizes it gives the room up. The answer is Taken.
+struct HoldRoom {
+  std::uint64_t id = 0;
+  std::vector<std::uint64_t> bytes;
+};
+
 inline constexpr Duration change_lease = std::chrono::seconds{15};
 
 // These three are about a generation that a change has ended. Only a node that keeps it can answer.
@@ -171,10 +178,10 @@ struct Vouch {
   std::vector<ShardId> shards;
 };
 
-using Question =
-    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
-                 GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange,
-                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox, MoveDevices, Vouch>;
+using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
+                              Restart, GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode,
+                              Download, ForeseeChange, PrepareChange, GetGenerationEnd, FindEndedPorts,
+                              GetMissed, AskBlackBox, MoveDevices, Vouch, HoldRoom>;
 
 struct NodeEntry {
   std::string name;
