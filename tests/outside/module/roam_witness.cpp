@@ -32,6 +32,7 @@ struct Step {
   std::uint64_t n = 0;  // In the tenure.
   std::vector<std::uint32_t> timed_out;
   std::optional<Given> given;
+  std::uint64_t seats = 0;  // As the office counts them. Each `apply --stop` adds one.
 };
 
 struct Page {
@@ -139,7 +140,12 @@ struct Office : tw::Federate {
 
   void declare(tw::Reactions<Page>& react) const {
     react.on(steps).run([](Page& state, const tw::Event<Step>& got) { state.steps.push_back(*got); });
-    react.on_any(steps, tick).writes(page).run([](Page& state, tw::Writer<Page> out) { turn(state, out); });
+    react.on_any(steps, tick)
+        .writes(page)
+        .run([](Page& state, tw::WideReading<Step> guards, tw::Writer<Page> out) {
+          for (Step& step : state.steps) step.seats = guards.size();
+          turn(state, out);
+        });
   }
 };
 

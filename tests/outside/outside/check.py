@@ -17,9 +17,10 @@ from .verdict import Verdict
 
 def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("stuck"):
-        verdict.fail("progress", event["what"])
+        troubles = [trouble["text"] for trouble in event.get("status", {}).get("troubles", [])[:3]]
+        verdict.fail("progress", "; ".join([event["what"], *troubles]))
     for event in record.events("node failed"):
-        verdict.fail("progress", f"{event['node']} exited with {event['code']}")
+        verdict.fail("progress", f"{event['node']} exited with {event['code']}: {event['said']}")
     for event in record.events("exit"):
         if not event["output"].endswith((".cursor", ".backdated", ".wild", ".forged")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")

@@ -17,7 +17,7 @@ from .check_tenures import POSE, SCAN, Tenure, Tenures, check_tenures
 from .record import Json, Record, whole_lines
 from .roam import PERIODS_IN_A_DEADLINE
 from .verdict import Verdict
-from .wiring import MS
+from .wiring import FOREVER, MS
 
 LAPS_TO_STOP = 500  # Each sleeps for a millisecond, so the watchdog's threads have had their turn.
 BROKEN_SESSION = "had saved|no longer has|next message is number|opened no session|malformed|not asked for"
@@ -55,6 +55,12 @@ class Truth:
 
     def tenure_of(self, order: Json) -> Tenure | None:
         return self.tenures.get((order["seat"], order["since_ns"]))
+
+    def is_first_after_a_change(self, order: Json) -> bool:
+        tenure = self.tenure_of(order)
+        seats = {step["given"]["n"]: step["seats"] for step in (tenure.steps if tenure else [])
+                 if step.get("given")}
+        return order["n"] in seats and seats[order["n"]] > seats.get(order["n"] - 1, FOREVER)
 
     @cached_property
     def orders(self) -> set[tuple[int, ...]]:
@@ -102,12 +108,14 @@ def check_commands(run: Run, truth: Truth, verdict: Verdict) -> None:
             elif before and order["time_ns"] <= before["time_ns"]:
                 verdict.fail("order", f"{run} heard {order} after {before}")
             elif before and zone in unbroken and order["since_ns"] == before["since_ns"] and (
-                    order["n"] != before["n"] + 1):
+                    order["n"] != before["n"] + 1 and not truth.is_first_after_a_change(order)):
                 verdict.fail("no gap", f"{run} heard {order} next to {before}")
             elif line["at_ns"] < order["time_ns"] - truth.skew:
                 verdict.fail("never early", f"{run} heard {line}")
             elif line["fresh"] and line["polled_ns"] > order["time_ns"] + truth.deadline + truth.skew:
                 verdict.fail("stale", f"{run} was told {line}")
+            if before and order["since_ns"] == before["since_ns"] and order["n"] > before["n"] + 1:
+                verdict.checked["gaps at a change"] += truth.is_first_after_a_change(order)
             last[zone] = order
             unbroken.add(zone)
             verdict.checked["commands: " + ("fresh" if line["fresh"] else "stale")] += 1

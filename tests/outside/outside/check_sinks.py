@@ -3,9 +3,10 @@
 from itertools import pairwise
 
 from .check_edges import Streams
+from .check_stalls import Span, overlaps
 from .record import Instance, Message, Record, Token
 from .verdict import Verdict
-from .wiring import Federate
+from .wiring import FOREVER, Federate
 
 
 def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: int,
@@ -14,6 +15,7 @@ def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: 
     stream, sender = streams[sink.sender], record.wiring.federates[sink.sender]
     first_given: dict[int, int] = {}  # By place in the stream: the wall clock.
     contents: dict[str, Token] = {}
+    among_strangers = spans_among_strangers(record)
     for got in record.deliveries(name):
         place = got.token[0] - 1
         if contents.setdefault(got.id, got.token) != got.token:
@@ -23,7 +25,11 @@ def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: 
         if got.tardy:
             verdict.fail("not tardy", f"{got.id} is tardy at a sink that waits forever")
         if got.stale != (sink.deadline is not None and got.lag_ns > sink.deadline):
-            verdict.fail("stale", f"{name} was given {got}")
+            if got.stale and sink.deadline is not None and overlaps(
+                    among_strangers, record.origin + got.tag[0], got.wall_ns):
+                verdict.checked["commands whose age was not known, just after a node had started"] += 1
+            else:
+                verdict.fail("stale", f"{name} was given {got}")
         if not stream or got.tag > stream[-1].tag and place >= len(stream):
             continue  # It outlived the durable subscriber.
         if place >= len(stream) or stream[place][:2] != (got.tag, got.token):
@@ -46,6 +52,20 @@ def check_sink(record: Record, name: str, streams: Streams, horizon: int, skew: 
     check_order_in_each_process(name, instances, verdict)
     for instance in instances:
         check_lags(name, instance, record.origin, skew, verdict)
+
+
+def spans_among_strangers(record: Record) -> list[Span]:
+    """A node that has yet to hear its peers' clocks may not know a command's age, which is then stale.
+    That lasts from its start until `status` has twice found every node up and every shard current."""
+    acquainted = [answer for answer in record.events("status")
+                  if answer["current"] and not answer["down"]
+                  and {*record.shards_at(answer["asked_ns"]).values()} <= {*answer["current"]}]
+    spans = [(start["wall_ns"], start["wall_ns"]) for start in record.events("node started")]
+    spans += [(record.origin + change["began_ns"], record.clients_origin + change["ended_ns"])
+              for change in record.events("change")]
+    spans += [(restart["began_ns"], restart["wall_ns"]) for restart in record.events("restart")]
+    return [(began, [*(answer["wall_ns"] for answer in acquainted if answer["asked_ns"] > ended),
+                     FOREVER, FOREVER][1]) for began, ended in spans]
 
 
 def longest_wait(federate: Federate, echo: Message) -> int:

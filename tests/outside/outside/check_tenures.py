@@ -8,9 +8,9 @@ from .check_edges import ORIGIN_ERROR
 from .check_fleet import SIGN_ON_AHEAD, SIGNS, read_pages
 from .record import Json, Record
 from .verdict import Verdict
+from .wiring import FOREVER
 
 POSE, SCAN = 0, 1
-FOREVER = 2**63
 
 
 @dataclass

@@ -49,7 +49,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
         raise Stuck("--edits, --long-faults and --roamers go with neither --more-faults nor --fleet")
     if copies < 3 and dealer is RoomFaults:
-        raise Stuck("--rooms needs three copies")
+        raise Stuck("--rooms needs three copies or five")
     if load.roamers:
         federation = work / ROAM.name
         write_federation(ROAM, federation, load)
@@ -160,7 +160,7 @@ def parser() -> argparse.ArgumentParser:
     steps = top.add_subparsers(required=True)
     step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
     step.add_argument("--nodes", type=int, default=5, choices=range(3, 25), metavar="3..24")
-    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
+    step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3, 5), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code on the hosts, a sender that stays away, a killed stop and decay")
@@ -199,6 +199,6 @@ def main(arguments: list[str]) -> int:
     try:
         code: int = options.step(options)
     except (Stuck, OSError) as error:
-        print(f"outside: {error}", file=sys.stderr)
+        print(f"RunError: {error}", file=sys.stderr)
         return 1
     return code

@@ -3,13 +3,14 @@
 import json
 from typing import Callable
 
+from .check import check
 from .check_roamers import LAPS_TO_STOP
 from .cli import run_local
 from .doctored_test import PROGRAM, Doctoring, Lines
 from .record import Json, note, whole_lines
 from .recorder import Load
 from .roam import RoamFaults
-from .wiring import SECOND
+from .wiring import MS, SECOND
 
 
 class DoctoredRoamers(Doctoring):
@@ -115,6 +116,19 @@ class DoctoredRoamers(Doctoring):
     def test_a_lost_command(self) -> None:
         self.doctor_runs("command", lambda line: [line] * (line["order"]["n"] % 2))
         self.assert_caught("no gap", "next to")
+
+    def lose_even_commands_at_changes(self, first: int) -> None:
+        """A change comes before that command, and before every second one."""
+        self.doctor_steps(lambda step: step.get("given") and step.update(seats=(step["given"]["n"] + first) // 2))
+        self.doctor_runs("command", lambda line: [line] * (line["order"]["n"] % 2))
+
+    def test_a_lost_command_just_after_a_change(self) -> None:
+        self.lose_even_commands_at_changes(first=2)
+        self.assert_caught("no gap", "next to")
+
+    def test_a_command_may_be_left_out_just_before_a_change(self) -> None:
+        self.lose_even_commands_at_changes(first=1)
+        self.assertNotIn("no gap", check(self.record, 5 * MS).broken)
 
     def test_a_late_command_that_was_fresh(self) -> None:
         self.doctor_runs("command", lambda line: line.update(polled_ns=line["polled_ns"] + SECOND))

@@ -282,6 +282,23 @@ class DoctoredRecords(Doctoring):
         self.doctor_sink("valve", 9, lambda row: [*row[:6], str(200 * MS), "0", "0"])
         self.assert_caught("stale", "valve")
 
+    def give_a_fresh_command_as_stale(self, answers: int) -> None:
+        """`status` has found all well so often between the last start of a node and that command."""
+        self.doctor_sink("valve", 9, lambda row: [*row[:6], "0", "1", "0"])
+        diary = self.record.diary
+        well = {"event": "status", "healthy": True, "down": [], "quarantined": [], "led": [],
+                "current": [*self.record.shards.values()], "asked_ns": 2, "wall_ns": 2}
+        diary[:] = [{"event": "node started", "wall_ns": 1}, *[well] * answers,
+                    *(event for event in diary if event["event"] not in ("node started", "status"))]
+
+    def test_a_fresh_command_given_as_stale(self) -> None:
+        self.give_a_fresh_command_as_stale(answers=2)
+        self.assert_caught("stale", "valve")
+
+    def test_a_node_that_has_just_started_need_not_know_an_age(self) -> None:
+        self.give_a_fresh_command_as_stale(answers=1)
+        self.assertNotIn("stale", check(self.record, 5 * MS).broken)
+
     def test_a_lag_that_is_understated(self) -> None:
         for path in self.record.folder.rglob("valve.*.sink"):
             rows = [row.split() for row in whole_lines(path)]

@@ -186,8 +186,9 @@ class Faults:
     def restart_with_other_code(self, _: str) -> None:
         """`restart` rightly stops at a node that is cut off, and an operator then runs it again."""
         def restarted() -> bool:
+            began_ns = time.time_ns()
             answer = self.nodes.target.ask("restart", "--allow-outage", "--wait", f"{self.patience_s:.0f}s")
-            note(self.nodes.record, "restart", **answer)
+            note(self.nodes.record, "restart", began_ns=began_ns, **answer)
             if answer.get("left_drained"):
                 self.nodes.target.ask("drain", answer["stopped_at"], "--undo")
             return len(answer.get("restarted", [])) == len(self.nodes.names)

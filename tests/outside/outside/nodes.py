@@ -93,6 +93,7 @@ class Nodes:
         faults = [word for fault in (*self.network_faults, *own_faults) for word in ("--fault", fault)]
         (self.memory / name).mkdir(exist_ok=True)
         self.starts += 1
+        note(self.record, "node started", node=name)
         file = [str(self.files.federation)] if self.starts % 4 else []
         command = self.target.command("node", *file, f"--data={self.data}", "--name", name, "--no-realtime",
                                       *faults)
@@ -113,7 +114,8 @@ class Nodes:
             code = self.running[name].wait(patience_s)
             del self.running[name]
             if code != (-signal.SIGKILL if how == signal.SIGKILL else 0):
-                note(self.record, "node failed", node=name, code=code)
+                said = (self.record / name / "node.log").read_text(errors="replace")[-400:]
+                note(self.record, "node failed", node=name, code=code, said=said)
             if len(self.running) == self.too_few:
                 self.no_majority_since = time.time_ns()
 

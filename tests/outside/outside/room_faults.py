@@ -14,7 +14,8 @@ VACANT_AFTER_S = 3
 class RoomFaults(Faults):
     def extra_faults(self) -> list[Callable[[str], None]]:
         self.deck.clear()
-        return [self.kill_all_and_lose_one, self.restart_beside_a_dead_node, self.power_cut,
+        for_five = [self.lose_two, self.old_and_empty_disks] if self.nodes.copies == 5 else []
+        return [*for_five, self.kill_all_and_lose_one, self.restart_beside_a_dead_node, self.power_cut,
                 self.old_disk_beside_a_dead_node, self.empty_disk_beside_a_dead_node]
 
     def others(self, victim: str) -> list[str]:
@@ -57,7 +58,10 @@ class RoomFaults(Faults):
         for name in self.nodes.names:
             self.nodes.reboot(name)
         self.bring_back(self.others(victim))
-        self.go_on_without(victim, lambda: self.nodes.target.ask("recover", "--without", victim))
+        if self.nodes.copies == 5:
+            self.go_on_without(victim)
+        else:
+            self.go_on_without(victim, lambda: self.nodes.target.ask("recover", "--without", victim))
 
     def lose_disk_beside_a_dead_node(self, victim: str, lose: Callable[[], None]) -> None:
         """Only the dead nodes then have the last commits, so a majority that lacks them must wait."""
@@ -95,3 +99,25 @@ class RoomFaults(Faults):
     def empty_disk_beside_a_dead_node(self, victim: str) -> None:
         self.await_health()
         self.lose_disk_beside_a_dead_node(victim, lambda: self.nodes.replace(victim))
+
+    def lose_two(self, victim: str) -> None:
+        second = self.dice.choice(self.others(victim))
+        self.await_health()
+        self.nodes.end([victim, second], signal.SIGKILL, self.patience_s)
+        self.go_on_without(victim)
+        self.nodes.start(second)
+
+    def old_and_empty_disks(self, victim: str) -> None:
+        """One of five then has the last commits, and it is the last to return."""
+        emptied, dead, *behind = self.neighbours(victim)
+        self.back_up_in_a_pause(victim)
+        self.nodes.end(behind, signal.SIGKILL, self.patience_s)
+        time.sleep(self.dice.uniform(0.2, 1))
+        self.nodes.end([victim, emptied, dead], signal.SIGKILL, self.patience_s)
+        self.nodes.restore(victim)
+        self.nodes.replace(emptied)
+        for name in (victim, emptied):
+            self.nodes.reboot(name)
+        self.bring_back([victim, emptied, *behind])
+        time.sleep(3)
+        self.nodes.start(dead)

@@ -9,6 +9,7 @@ from typing import Any
 Tag = tuple[int, int]  # Nanoseconds since the origin, and the microstep.
 MS = 1_000_000
 SECOND = 1000 * MS
+FOREVER = 2**63
 
 
 def duration(text: str) -> int:
