@@ -119,7 +119,8 @@ class DoctoredRoamers(Doctoring):
 
     def lose_even_commands_at_changes(self, first: int) -> None:
         """A change comes before that command, and before every second one."""
-        self.doctor_steps(lambda step: step.get("given") and step.update(seats=(step["given"]["n"] + first) // 2))
+        self.doctor_steps(
+            lambda step: step.get("given") and step.update(seats=(step["given"]["n"] + first) // 2))
         self.doctor_runs("command", lambda line: [line] * (line["order"]["n"] % 2))
 
     def test_a_lost_command_just_after_a_change(self) -> None:
