@@ -27,6 +27,7 @@
 | The copy has claimed a new start that only one peer has. | The mark is erased as it claims. A neighbour's death in those few syncs still takes an operator. |
 | Two snapshots with a vacancy must give the third copy half a second. | No copy resumes beside a vacant place, so that rule is as it was. |
 | A doubt about a torn write ends with an operator's restart. | A resumed copy keeps it. |
+| A node sweeps the marks of a folder that it cannot find, which is only another container's. | The file lists the device and inode of each directory above its folder, and the folder counts as deleted only if the nearest one that is left is among them. A mount namespace's number would not do, since the kernel reuses it. |
 | A forked child keeps the lock through the mapping. | `MADV_DONTFORK`. |
 
 **What stays open.** A copy of a folder is vouched for on another host, commits with one peer while the other never hears of it, and dies. If the original is then started on its unrebooted host beside that other peer, it resumes, though it is old. A vouch claims no start, so nothing can tell. The manual lists it.

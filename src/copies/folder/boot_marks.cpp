@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <array>
 #include <cstdlib>
 #include <fstream>
 
@@ -17,8 +18,8 @@
 namespace tw::folder {
 namespace {
 
-// The first page says whose marks they are, as two lines: the folder's path, and all else. Each shard that
-// has been here has a page after that.
+// The first page has three lines: the folder's path, all else that says whose marks they are, and the
+// directories above that folder. Each shard that has been here has a page after that.
 const std::size_t page_bytes = ::sysconf(_SC_PAGESIZE);
 
 /// Raise it when replication::BootMark changes.
@@ -40,12 +41,41 @@ void make_private_directory(const std::filesystem::path& path) {
     throw Error("{} is not on tmpfs, so it could be put back with an old disk", path.string());
 }
 
+/// Tells a file from any other that has the same path in another mount namespace.
+std::string identity_of(const struct stat& file) { return fmt::format("[{}:{}]", file.st_dev, file.st_ino); }
+
+/// As far as they are on its own file system.
+std::string directories_above(std::filesystem::path folder) {
+  struct stat own {};
+  if (::stat(folder.c_str(), &own) != 0) fail_to("find", folder);
+  std::string all;
+  for (struct stat above{}; folder.has_relative_path(); all += identity_of(above)) {
+    folder = folder.parent_path();
+    if (::stat(folder.c_str(), &above) != 0 || above.st_dev != own.st_dev) break;
+  }
+  return all;
+}
+
+/// A folder that this process cannot find may be another container's. It is gone only if it is missing from
+/// a directory that it was in.
+bool is_deleted(std::filesystem::path folder, std::string_view directories) {
+  struct stat found {};
+  if (::lstat(folder.c_str(), &found) == 0) return false;
+  while (errno == ENOENT && folder.has_relative_path()) {
+    folder = folder.parent_path();
+    if (::lstat(folder.c_str(), &found) == 0)
+      return directories.find(identity_of(found)) != std::string::npos;
+  }
+  return false;
+}
+
 void remove_marks_of_deleted_folders(const std::filesystem::path& directory) {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator{directory, ignored}) {
-    std::string folder;
-    if (!std::getline(std::ifstream{entry.path()}, folder) || std::filesystem::exists(folder, ignored))
-      continue;
+    std::ifstream head{entry.path()};
+    std::array<std::string, 3> lines;
+    for (std::string& line : lines) std::getline(head, line);
+    if (!head || !is_deleted(lines.front(), lines.back())) continue;
     const storage::Descriptor file{::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC)};
     if (file && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0) ::unlink(entry.path().c_str());
   }
@@ -75,14 +105,16 @@ BootMarks::BootMarks(const std::filesystem::path& place, const FolderView& folde
     throw Error("another process of this node has {}", path.string());
 
   // With its inode, so that a copy of this file is worth nothing.
-  std::string head = fmt::format("{}\n{} {} {} {}\n", std::filesystem::canonical(folder.path()).string(),
-                                 mark_layout, os::kernels_boot_id(), resumptions, found.st_ino);
+  const std::filesystem::path home = std::filesystem::canonical(folder.path());
+  const std::string owner = fmt::format("{}\n{} {} {} {}\n", home.string(), mark_layout,
+                                        os::kernels_boot_id(), resumptions, found.st_ino);
+  std::string head = owner + directories_above(home) + '\n';
   if (head.size() > page_bytes) throw Error("the path of the data folder is too long");
   head.resize(page_bytes);
   std::string stored(page_bytes, 0);
   if (::pread(file_.get(), stored.data(), page_bytes, 0) < 0) fail_to("read", path);
-  if (stored != head && (::ftruncate(file_.get(), 0) != 0 ||
-                         ::pwrite(file_.get(), head.data(), page_bytes, 0) != std::ssize(head)))
+  if ((!stored.starts_with(owner) && ::ftruncate(file_.get(), 0) != 0) ||
+      ::pwrite(file_.get(), head.data(), page_bytes, 0) != std::ssize(head))
     fail_to("write", path);
   remove_marks_of_deleted_folders(path.parent_path());
 }

@@ -95,5 +95,18 @@ TEST_F(MarksInMemory, GoWhenTheirFolderHasBeenDeleted) {
   EXPECT_EQ(std::distance(fs::directory_iterator{directory()}, {}), 1);
 }
 
+// As in two containers that each have a volume of their own at one path.
+TEST_F(MarksInMemory, StayIfTheirFolderIsOnlyOutOfSight) {
+  const fs::path volume = scratch.path() / "volume";
+  fs::create_directory(volume);
+  make_folder(volume / "other");
+  BootMarks(place, FolderView{volume / "other"}, 0).of(2)->writer = 7;
+  fs::rename(volume, scratch.path() / "hidden");
+  fs::create_directory(volume);
+  EXPECT_EQ(writer_found_by(north), 42);
+  fs::rename(scratch.path() / "hidden", volume);
+  EXPECT_EQ(writer_found_by(volume / "other"), 7);
+}
+
 }  // namespace
 }  // namespace tw::folder

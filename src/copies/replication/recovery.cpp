@@ -256,7 +256,8 @@ void Recovery::excuse(std::optional<CopyId> peer) {
 void Recovery::choose_peers(const Disks& disks) {
   const std::size_t enough = local_.settings().supporters() + 1;
   Local::Peers sound;
-  if (std::ranges::count_if(local_.peers(), [&](CopyId peer) { return disks[peer].has_value(); }) >= enough) {
+  const auto is_at_hand = [&](CopyId peer) { return disks[peer].has_value(); };
+  if (std::cmp_greater_equal(std::ranges::count_if(local_.peers(), is_at_hand), enough)) {
     give_verdicts(disks);
     std::ranges::copy_if(local_.peers(), std::back_inserter(sound), [&](CopyId peer) {
       return counts(peer) && !empty(peers_[peer].latest->disk) &&
@@ -268,7 +269,7 @@ void Recovery::choose_peers(const Disks& disks) {
   } else if (!std::ranges::includes(sound, needed_)) {
     rely_on(sound);
   }
-  if (std::ranges::all_of(needed_, [&](CopyId peer) { return disks[peer].has_value(); })) return;
+  if (std::ranges::all_of(needed_, is_at_hand)) return;
   verdicts_.reset();
   refusal_.reset();
 }
