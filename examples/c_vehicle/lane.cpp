@@ -1,4 +1,5 @@
-// A lane of two zones. Each seat's guard gives its vehicle the zone's speed limit, and a ledger bills the moves.
+// A lane of two zones. Each seat's guard gives its vehicle the zone's speed limit, and a ledger bills the
+// moves.
 
 #include <tagwarden/module.hpp>
 

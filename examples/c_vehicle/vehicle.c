@@ -54,7 +54,7 @@ static void stand(void* vehicle) {
 }
 
 static int64_t cut_until(void* vehicle, int64_t now) {
-  return atomic_load(&((Vehicle*)vehicle)->is_cut_off) ? now + PERIOD : 0;
+  return atomic_load(&((Vehicle*)vehicle)->is_cut_off) ? now + 2 * DEADLINE : 0;
 }
 
 /* The radio fails there, until the vehicle has stood for a while. */
@@ -124,7 +124,8 @@ static void drive(Vehicle* vehicle, tw_client* client, tw_roamer* roamer, tw_spo
 
 static void park(tw_roamer* roamer, tw_spool* spool) {
   check(tw_roamer_stay_in(roamer, NULL, TW_PARKED));
-  for (bool is_off = false; !is_off; check(tw_roamer_is_signed_off(roamer, &is_off))) poll_for_a_moment(roamer);
+  for (bool is_off = false; !is_off; check(tw_roamer_is_signed_off(roamer, &is_off)))
+    poll_for_a_moment(roamer);
   check(tw_spool_sign_off(spool, TW_PARKED));
   check(tw_spool_flush(spool, TW_FOREVER));
 }

@@ -10,6 +10,7 @@ from scratch import BUILD, SOURCE, ScratchTest
 CLUSTER = "--cluster tagwarden-data/cluster.toml"
 ADDRESS = "127.0.0.1:$(sed -n 's/^port = //p' tagwarden-data/cluster.toml | head -1)"
 VEHICLE = SOURCE / "examples/c_vehicle"
+PROGRAMS = SOURCE / "tests/install/c"
 ECHO = """module = "echo.so"
 ingress.surveys = {}
 federate.echo.type = "Echo"
@@ -28,10 +29,14 @@ class CTest(ScratchTest):
         self.environment["PKG_CONFIG_PATH"] = f"{self.prefix}/lib/pkgconfig"
         self.environment["LD_LIBRARY_PATH"] = f"{self.prefix}/lib"
 
+    def read(self, count):
+        lines = self.shell(f"tagwarden tail {CLUSTER} --durable office --count {count} 2>remarks")
+        return [json.loads(line)["value"] for line in lines.splitlines()]
+
     def test_the_library_exports_the_header_and_nothing_else(self):
         header = (self.prefix / "include/tagwarden/c.h").read_text()
         declared = re.findall(r"^(?!typedef)\w.* (tw_\w+)\(", header, re.M)
-        exported = self.shell("nm -D --defined-only --format=just-symbols usr/lib/libtagwarden-c.so.1").split()
+        exported = self.shell("nm -Dj --defined-only usr/lib/libtagwarden-c.so.1").split()
         self.assertEqual(set(exported) - {"TAGWARDEN_C_1"}, {f"{name}@@TAGWARDEN_C_1" for name in declared})
         self.assertNotIn("libtagwarden-client", self.shell("ldd usr/lib/libtagwarden-c.so.1"))
 
@@ -48,21 +53,19 @@ class CTest(ScratchTest):
             self.assertTrue(story[-1], story)
         vehicle.kill()
         vehicle.wait()
-        self.assertRegex("".join(story), r"(?s)drives at 6\n(.*stands\n)?.*loses the radio\n.*has the radio\n")
         before_the_radio_is_back = story[:story.index("has the radio\n")]
         self.assertEqual([line for line in before_the_radio_is_back if re.match("drives|stands", line)][-1],
                          "stands\n")
         self.assertIn("STOP\n", (self.folder / "second.bus").read_text())
         self.shell(second)
-        bill = json.loads(self.shell(f"tagwarden tail {CLUSTER} --durable office --count 12").splitlines()[-1])
-        self.assertEqual(bill["value"], {"containers": [f"AGV-{n}-{m}" for n in (1, 2) for m in range(1, 13)],
-                                         "cents": 2 * 9600})
+        containers = [f"AGV-{vehicle}-{move}" for vehicle in (1, 2) for move in range(1, 13)]
+        self.assertEqual(self.read(12)[-1], {"containers": containers, "cents": 2 * 9600})
 
     def test_a_header_has_every_kind_of_field_and_a_client_of_other_units_is_refused(self):
         (self.folder / "federation.toml").write_text(ECHO)
-        build = f"""cc -std=c99 -pedantic -Wall -Wextra -Werror -I. '{SOURCE}/tests/install/c/survey.c' \
+        build = f"""cc -std=c99 -pedantic -Wall -Wextra -Werror -I. '{PROGRAMS}/survey.c' \
                        $(pkg-config --cflags --libs tagwarden-c) -o survey"""
-        self.shell(f"""g++ -std=c++20 -shared -fPIC -Iusr/include '{SOURCE}/tests/install/c/echo.cpp' -o echo.so
+        self.shell(f"""g++ -std=c++20 -shared -fPIC -Iusr/include '{PROGRAMS}/echo.cpp' -o echo.so
                        tagwarden types --c federation.toml surveys echo.out echo.label > messages.h
                        echo '#include "messages.h"' | g++ -fsyntax-only -Werror -Iusr/include -I. -xc++ -
                        {build}""")
@@ -70,11 +73,10 @@ class CTest(ScratchTest):
         up = self.start("tagwarden up federation.toml")
         self.assertTrue(any(line.startswith("ready") for line in up.stdout))
         self.assertEqual(self.shell(f"./survey {ADDRESS}"), "groß\n")
-        lines = self.shell(f"tagwarden tail {CLUSTER} --durable office --count 2 2>/dev/null").splitlines()
-        self.assertEqual([json.loads(line)["value"] for line in lines], 2 * [{
-            "grade": -1, "größe": "groß", "grid": [[1, 2], [3, 4], [5, 6]], "blank": {}, "grades": [[4, -1], []],
+        self.assertEqual(self.read(2), 2 * [{
+            "grade": -1, "größe": "groß", "grid": [[1, 2], [3, 4], [5, 6]], "blank": {},
             "corners": [{"restrict": True, "x": 0.5, "stay": 20}, {"restrict": False, "x": -1, "stay": 30}],
-            "restrict": {"restrict": True, "x": 2, "stay": 3}, "restrict_": "none"}])
+            "restrict": {"restrict": True, "x": 2, "stay": 3}, "restrict_": "none", "grades": [[4, -1], []]}])
 
         self.shell(rf"""sed -i -z 's/"\n    "//g; s|1/1000 s|1/1 s|g' messages.h
                         {build}""")

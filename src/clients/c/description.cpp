@@ -8,9 +8,9 @@ namespace tw::c {
 namespace {
 
 /// By Schema::Kind.
-constexpr std::array<std::string_view, 17> kind_names{
-    "bool", "i8",  "i16", "i32",      "i64",    "u8",   "u16",      "u32",   "u64",
-    "f32",  "f64", "ns",  "string", "list", "optional", "array", "struct"};
+constexpr std::array<std::string_view, 17> kind_names{"bool",   "i8",   "i16",      "i32",   "i64",   "u8",
+                                                      "u16",    "u32",  "u64",      "f32",   "f64",   "ns",
+                                                      "string", "list", "optional", "array", "struct"};
 static_assert(kind_names.size() == static_cast<std::size_t>(Schema::Kind::record) + 1);
 
 }  // namespace

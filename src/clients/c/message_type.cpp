@@ -1,6 +1,7 @@
 #include "c/message_type.hpp"
 
 #include "c/calls.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::c {
 namespace {
@@ -122,6 +123,17 @@ void decode_value(ByteView& in, const Shape& shape, std::uint8_t* value, Message
   }
 }
 
+/// As `from_message`: the bytes may end before the optional fields at the struct's end.
+void decode_any_version(ByteView& in, const Shape& shape, std::uint8_t* value, MessageMemory& memory) {
+  if (!shape.runs.empty()) return decode_value(in, shape, value, memory);
+  const auto is_optional = [](const Shape& part) { return part.kind == Schema::Kind::optional; };
+  for (auto part = shape.parts.begin(); part != shape.parts.end(); ++part) {
+    if (in.empty() && std::all_of(part, shape.parts.end(), is_optional))
+      return void(std::memset(value + part->offset, 0, shape.size - part->offset));
+    decode_value(in, *part, value + part->offset, memory);
+  }
+}
+
 }  // namespace
 
 std::uint8_t* MessageMemory::take(std::size_t size) {
@@ -153,8 +165,10 @@ void MessageType::encode(Bytes& out, const void* value, std::size_t size) const 
 
 const void* MessageType::decode(ByteView in, MessageMemory& memory) const {
   std::uint8_t* const value = memory.take(shape_.size);
-  decode_value(in, shape_, value, memory);
-  if (!in.empty()) throw DecodeError("bytes are left over after the value");
+  const bool may_grow = shape_.kind == Schema::Kind::record;
+  may_grow ? decode_any_version(in, shape_, value, memory) : decode_value(in, shape_, value, memory);
+  if (may_grow ? !may_be_later_fields(in) : !in.empty())
+    throw DecodeError("bytes are left over after the value");
   return value;
 }
 

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "c/calls.hpp"
+#include "tagwarden/message.hpp"
 
 namespace tw::c {
 namespace {
@@ -134,7 +135,7 @@ TEST_F(CMessages, DamagedBytesAreJudgedAsCppJudgesThem) {
     bytes.at(dice() % bytes.size()) = static_cast<std::uint8_t>(dice() % 2 == 0 ? dice() % 4 : dice());
     if (dice() % 8 == 0) bytes.resize(dice() % (bytes.size() + 4), 0);
     try {
-      const Bytes expected = to_bytes(from_bytes<Everything>(bytes));
+      const Bytes expected = to_bytes(from_message<Everything>(bytes));
       ASSERT_NO_THROW(ASSERT_EQ(encoded(decoded(bytes)), expected));
     } catch (const DecodeError&) {
       ++refused;
@@ -142,6 +143,33 @@ TEST_F(CMessages, DamagedBytesAreJudgedAsCppJudgesThem) {
     }
   }
   EXPECT_THAT(refused, testing::AllOf(testing::Gt(rounds / 10), testing::Lt(rounds * 9 / 10)));
+}
+
+struct Earlier {
+  std::int32_t metres = 0;
+};
+
+struct Later {
+  std::int32_t metres = 0;
+  std::optional<double> heading;
+};
+
+TEST(CTypes, ReadEveryVersionOfAStruct) {
+  struct CLater {
+    std::int32_t metres;
+    COptional<double> heading;
+  };
+  const MessageType earlier{text_for<Earlier>().c_str()};
+  const MessageType later{text_for<Later>().c_str()};
+  MessageMemory memory;
+  memory.take(64);
+  memory.clear();
+  EXPECT_TRUE(static_cast<const CLater*>(later.decode(to_bytes(Later{4, 0.5}), memory))->heading.present);
+  memory.clear();
+  const auto* const got = static_cast<const CLater*>(later.decode(to_bytes(Earlier{3}), memory));
+  EXPECT_EQ(got->metres, 3);
+  EXPECT_FALSE(got->heading.present);
+  EXPECT_EQ(static_cast<const Earlier*>(earlier.decode(to_bytes(Later{4, 0.5}), memory))->metres, 4);
 }
 
 TEST(CTypes, OneThatIsMalformedIsRefused) {

@@ -25,9 +25,9 @@ constexpr std::string_view reserved_words =
     " typeid typename typeof union unix unsigned using virtual void volatile wchar_t while xor xor_eq ";
 
 /// By Schema::Kind.
-constexpr std::array<std::string_view, 13> plain_types{"bool",     "int8_t",   "int16_t",  "int32_t", "int64_t",
-                                                       "uint8_t",  "uint16_t", "uint32_t", "uint64_t", "float",
-                                                       "double",   "int64_t",  "tw_text"};
+constexpr std::array<std::string_view, 13> plain_types{
+    "bool",     "int8_t",   "int16_t", "int32_t", "int64_t", "uint8_t", "uint16_t",
+    "uint32_t", "uint64_t", "float",   "double",  "int64_t", "tw_text"};
 
 bool is_letter(char letter) {
   return (letter >= 'a' && letter <= 'z') || (letter >= 'A' && letter <= 'Z') || (letter & 0x80) != 0;
@@ -76,7 +76,8 @@ class Writer {
   void add(const Port& port, const c::Description& description) {
     facts_ = description.facts;
     const c::Shape shape = c::shape_of(description.schema);
-    const bool has_name = shape.kind == Kind::record && description.schema.name.find('<') == std::string::npos;
+    const bool has_name =
+        shape.kind == Kind::record && description.schema.name.find('<') == std::string::npos;
     const std::string name = names_.take(has_name ? description.schema.name : without_index(port.name));
     const std::string type = define(shape, name, "");
     if (type != name) text_ += fmt::format("typedef {} {};\n\n", type, name);
@@ -141,7 +142,8 @@ class Writer {
     std::string lines;
     for (const Fact& fact : facts_) {
       if (const Subject subject{fact.subject}; subject.path == path && subject.topic == "value")
-        lines += fmt::format("#define {} {}\n", names_.take(name + '_' + fact.sense), constant_of(subject.item, kind));
+        lines += fmt::format("#define {} {}\n", names_.take(name + '_' + fact.sense),
+                             constant_of(subject.item, kind));
     }
     if (!lines.empty()) text_ += lines + '\n';
   }

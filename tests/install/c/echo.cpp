@@ -31,8 +31,9 @@ struct Echo : tw::Federate {
   tw::Output<std::string> label{this, "label"};
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(in).writes(out, label).run(
-        [](const tw::Event<Survey>& got, tw::Writer<Survey> same, tw::Writer<std::string> its_label) {
+    react.on(in)
+        .writes(out, label)
+        .run([](const tw::Event<Survey>& got, tw::Writer<Survey> same, tw::Writer<std::string> its_label) {
           same.set(*got);
           its_label.set(got->größe);
         });
