@@ -109,6 +109,17 @@ bool are_versions(const Schema& one, const Schema& other) {
          shortest_version(one).nodes == shortest_version(other).nodes;
 }
 
+abi::TypeInfo with_versions_of(const abi::TypeInfo& before, abi::TypeInfo after) {
+  for (const auto side : {&abi::TypeInfo::inputs, &abi::TypeInfo::outputs, &abi::TypeInfo::actions}) {
+    for (std::size_t port = 0; port < std::min((before.*side).size(), (after.*side).size()); ++port) {
+      const Schema& earlier = (before.*side)[port].schema;
+      if (Schema& schema = (after.*side)[port].schema; are_versions(earlier, schema))
+        schema.nodes = earlier.nodes;
+    }
+  }
+  return after;
+}
+
 bool is_of_a_field(const Fact& fact) { return fact.subject.starts_with(field_topic); }
 
 Facts field_facts(const Schema& schema, const std::string& port) {

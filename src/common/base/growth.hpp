@@ -35,6 +35,9 @@ inline bool is_longer(const Schema& one, const Schema& other) {
 /// Without the optional fields at its end. Every version has the others.
 Schema shortest_version(Schema schema);
 
+/// Each port whose messages are only another version gets those of `before`.
+abi::TypeInfo with_versions_of(const abi::TypeInfo& before, abi::TypeInfo after);
+
 bool is_of_a_field(const Fact& fact);
 
 /// One for each optional field at the schema's end, such as " field 3" and "wind: optional f32". Sorted.

@@ -25,7 +25,7 @@ class OwnVersion {
     const std::size_t lacking = schema_.nodes.front().count - extent->fields;
     if (lacking == 0) return payload.first(extent->bytes);
     Bytes& filled = room.emplace_front(copy_of(payload));
-    filled.resize(filled.size() + lacking);
+    filled.resize(filled.size() + lacking, 0);
     return filled;
   }
 

@@ -6,6 +6,7 @@
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
+#include "base/growth.hpp"
 
 namespace tw::order {
 namespace {
@@ -67,7 +68,7 @@ std::span<T> added_since(std::vector<T>& all, std::size_t start) {
 }  // namespace
 
 bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other) {
-  return interface_of(one) == interface_of(other);
+  return interface_of(one) == interface_of(with_versions_of(one, other));
 }
 
 void check_types(const ShardSpec& spec, const abi::Catalog& catalog, const CodeStore* codes) {

@@ -26,18 +26,6 @@ void add(std::vector<T>& all, std::vector<T> more) {
   std::ranges::move(more, std::back_inserter(all));
 }
 
-/// Each port whose messages are only another version gets the earlier one's.
-abi::TypeInfo with_versions_of(const abi::TypeInfo& before, abi::TypeInfo after) {
-  for (const auto side : {&abi::TypeInfo::inputs, &abi::TypeInfo::outputs, &abi::TypeInfo::actions}) {
-    for (std::size_t port = 0; port < std::min((before.*side).size(), (after.*side).size()); ++port) {
-      const Schema& earlier = (before.*side)[port].schema;
-      if (Schema& schema = (after.*side)[port].schema; are_versions(earlier, schema))
-        schema.nodes = earlier.nodes;
-    }
-  }
-  return after;
-}
-
 bool same_widths(const Atlas& before, FederateId was, const Atlas& after, FederateId is) {
   const FederateSpec& old = before.federate(was);
   const FederateSpec& now = after.federate(is);

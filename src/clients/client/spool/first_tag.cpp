@@ -29,7 +29,7 @@ void set_first_tag(const Schema& schema, Bytes& value, Time first) {
   ByteView rest = ByteView{value}.subspan(front.bytes);
   if (!rest.empty() && take(rest, 1)[0] == 1) return;
   Bytes filled = copy_of(ByteView{value}.first(front.bytes));
-  filled.resize(filled.size() + before.nodes.front().count - front.fields);
+  filled.resize(filled.size() + before.nodes.front().count - front.fields, 0);
   encode(filled, std::optional{first});
   append(filled, rest);
   value = std::move(filled);
