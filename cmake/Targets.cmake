@@ -46,7 +46,7 @@ endfunction()
 function(tagwarden_cases_in script result)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
   file(STRINGS ${script} lines REGEX "def test_")
-  list(TRANSFORM lines REPLACE ".*def test_([a-z_]+).*" "\\1")
+  list(TRANSFORM lines REPLACE ".*def test_([A-Za-z0-9_]+).*" "\\1")
   set(${result} ${lines} PARENT_SCOPE)
 endfunction()
 

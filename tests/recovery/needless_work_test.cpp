@@ -1,4 +1,4 @@
-// Work that must not grow with what merely waits. Each case compares two runs by the thread's own time.
+// Work that must not grow with what merely waits. Each case compares two runs.
 
 #include <gmock/gmock.h>
 
@@ -75,34 +75,43 @@ struct Printer : Sink {
   }
 };
 
-/// What catching up costs, and then a run of the same length with nothing to catch up.
-std::pair<Duration, Duration> costs_of_catching_up() {
+struct ReadCounter : sim::LogProbe {
+  void appended(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& /*entry*/,
+                Term /*before*/) override {}
+  void synced(NodeId /*node*/, ShardId /*shard*/, Index /*index*/, Term /*term*/) override {}
+  void was_read(NodeId /*node*/, ShardId /*shard*/, const storage::Entry& /*entry*/) override { ++reads; }
+
+  std::uint64_t reads = 0;
+};
+
+TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
   constexpr std::size_t printers = 1000;
   taken.assign(printers, 0);
-  Relay cluster{fmt::format(R"(
+  outside = {};
+  ReadCounter log;
+  sim::Cluster cluster{fmt::format(R"(
     federate.counter = {{ type = "Counter", pin = 0 }}
     federate.printer = {{ type = "Printer", pin = 0, count = {} }}
     connect = [{{ from = "counter.count", to = "printer" }}])",
-                            printers),
-                catalog_of<Counter, Printer>(), 1};
+                                   printers),
+                       catalog_of<Counter, Printer>(), 3, 1};
+  cluster.options.snapshot_interval = 100ms;
+  cluster.host(0).probe = &log;
+  cluster.start_all();
+  const auto reads_in = [&](Duration span) {
+    log.reads = 0;
+    cluster.run_for(span);
+    return log.reads;
+  };
   outside.recorder_throws = true;
   cluster.run_until(2s);
   outside.recorder_throws = false;
-  const Duration catching_up = cost_of(cluster, 2005ms);
+  const std::uint64_t catching_up = reads_in(2005ms);
   EXPECT_THAT(taken, testing::Each(401));
   EXPECT_EQ(outside.contradictions, 0U);
-  return {catching_up, cost_of(cluster, 2s)};
-}
-
-TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
-  Duration least_behind = forever;
-  Duration least_calm = forever;
-  for (int attempt = 0; attempt < tries; ++attempt) {
-    const auto [behind, calm] = costs_of_catching_up();
-    least_behind = std::min(least_behind, behind);
-    least_calm = std::min(least_calm, calm);
-  }
-  EXPECT_LT(least_behind, 16 * least_calm);
+  const std::uint64_t calm = reads_in(2s);
+  EXPECT_GT(catching_up, calm);
+  EXPECT_LT(catching_up, 16 * calm);
 }
 
 }  // namespace
