@@ -68,9 +68,13 @@ class RawRoamer {
   /// Also promises that the port has nothing more before `next`.
   template <class T>
   void publish(RoamingPort<T> port, const std::type_identity_t<T>& value, Tag tag, Tag next) {
-    encoded_.clear();
-    encode(encoded_, value);
-    send(port.place, encoded_, tag, next);
+    // The last vehicle's room is still in the cache. It is borrowed, since `on_trouble` may publish.
+    thread_local Bytes room;
+    Bytes encoded = std::move(room);
+    encoded.clear();
+    encode(encoded, value);
+    send(port.place, encoded, tag, next);
+    room = std::move(encoded);
   }
   void send(std::size_t port, ByteView payload, Tag tag, Tag next);
   /// Only the promise, as for a sensor that has yet to make its first reading.
@@ -103,7 +107,6 @@ class RawRoamer {
   class Journey;
 
   std::unique_ptr<Journey> journey_;
-  Bytes encoded_;
 };
 
 template <class Command>

@@ -43,13 +43,10 @@ class Hosted {
   /// All the processes share one host, and so its clock.
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
 
-  /// As a ClientTask::FetchAhead.
+  /// As a ClientTask::FetchAhead, once its own bytes have come.
   [[nodiscard]] bool fetch_ahead(unsigned depth) const {
-    if (depth == 1) logbook_.fetch_ahead();
-    if (depth > 0) return vehicle_.roamer().fetch_ahead(depth - 1);
-    for (std::size_t at = 0; at < sizeof *this; at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
-    return true;
+    if (depth == 0) logbook_.fetch_ahead();
+    return vehicle_.roamer().fetch_ahead(depth);
   }
 
   /// Returns how long until it has a reading.

@@ -23,6 +23,15 @@ struct Decisions {
 /// By the tick's number.
 using DecisionCounts = std::map<std::int64_t, Decisions>;
 
+/// Nearly always it is one of the last few, and the way down the tree to those is out of the cache.
+inline Decisions& decisions_at(DecisionCounts& counts, std::int64_t number) {
+  constexpr std::int64_t few = 8;
+  for (auto at = counts.rbegin(); at != counts.rend() && at->first >= number && at->first < number + few; ++at) {
+    if (at->first == number) return at->second;
+  }
+  return counts[number];
+}
+
 /// Ticks in a row for which one seat's commands came, and counted.
 struct Stretch {
   std::string seat;
@@ -43,7 +52,7 @@ class Logbook {
     auto seat = std::ranges::find(seats_, pool, &Seat::pool);
     if (seat == seats_.end()) seat = seats_.insert(seat, Seat{pool, number});
     if (now - tag <= duty_.deadline) seat->on_time.push_back(number);
-    Decisions& decisions = counts_[number];
+    Decisions& decisions = decisions_at(counts_, number);
     ++decisions.commands;
     if (!duty_.works_at(number * tick)) return;
     if (is_first_for(number)) ++decisions.received;
@@ -75,7 +84,7 @@ class Logbook {
         if (has_it) seat.on_time.erase(seat.on_time.begin());
         has_all = has_all && (has_it || seat.counts_from > number);
       }
-      if (has_all && duty_.works_at(number * tick)) ++counts_[number].on_time;
+      if (has_all && duty_.works_at(number * tick)) ++decisions_at(counts_, number).on_time;
     }
   }
 

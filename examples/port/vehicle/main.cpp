@@ -25,11 +25,11 @@ class Squad {
     const std::scoped_lock adding(billing_, driving_);
     Member& member = members_.emplace_back(*this);
     member.connecting = std::jthread{[this, &terminal, duty, &member] {
-      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, member.task);
+      Hosted* const vehicle = &member.room.emplace(terminal, duty, thread_, decisions_, member.task);
       const std::scoped_lock lock(billing_, driving_);
       if (connected_++ == 0) tell_driver({{"origin", origin_ = vehicle->origin()}});
       vehicle->retire(retirements_);
-      member.vehicle = std::move(vehicle);
+      member.vehicle = vehicle;
       member.task.wake();
     }};
   }
@@ -38,7 +38,7 @@ class Squad {
     const std::scoped_lock lock(billing_, driving_);
     retirements_.insert(times.begin(), times.end());
     for (const Member& member : members_) {
-      if (member.vehicle) member.vehicle->retire(times);
+      if (member.vehicle != nullptr) member.vehicle->retire(times);
     }
   }
 
@@ -52,7 +52,7 @@ class Squad {
     clerk_.join();
     const std::scoped_lock lock(driving_);
     for (const Member& member : members_) {
-      if (member.vehicle) member.vehicle->sum_up(figures_, stretches_);
+      if (member.vehicle != nullptr) member.vehicle->sum_up(figures_, stretches_);
     }
     stretches.insert(stretches.end(), stretches_.begin(), stretches_.end());
     for (const auto& [name, count] : figures_) figures[name] += count;
@@ -71,20 +71,25 @@ class Squad {
               squad.thread_, [this, &squad] { return squad.drive(*this); },
               [this, &squad](unsigned depth) { return squad.fetch_ahead(*this, depth); }) {}
 
-    std::unique_ptr<Hosted> vehicle;  // From when it has connected until it is retired.
+    std::optional<Hosted> room;  // In place, so that a tick visits fewer pages.
+    Hosted* vehicle = nullptr;   // From when it has connected until it is retired.
     tw::ClientTask task;
     std::jthread connecting;
   };
 
   tw::Duration drive(const Member& member) {
     const std::scoped_lock lock(driving_);
-    return !has_stopped_ && member.vehicle ? member.vehicle->drive() : tw::forever;
+    return !has_stopped_ && member.vehicle != nullptr ? member.vehicle->drive() : tw::forever;
   }
 
   bool fetch_ahead(const Member& member, unsigned depth) {
-    if (depth == 0) __builtin_prefetch(&member.vehicle);
+    if (depth == 0) {
+      for (std::size_t at = 0; at < sizeof member; at += 64)
+        __builtin_prefetch(reinterpret_cast<const char*>(&member) + at);
+      return true;
+    }
     const std::scoped_lock lock(driving_);
-    return depth == 0 || (member.vehicle && member.vehicle->fetch_ahead(depth - 1));
+    return member.vehicle != nullptr && member.vehicle->fetch_ahead(depth - 1);
   }
 
   tw::Duration count_datagrams() {
@@ -98,12 +103,13 @@ class Squad {
   void bill() {
     const std::scoped_lock lock(billing_);
     for (Member& member : members_) {
-      if (!member.vehicle || !member.vehicle->bill(member.vehicle->now())) continue;
+      if (member.vehicle == nullptr || !member.vehicle->bill(member.vehicle->now())) continue;
       std::unique_lock pause(driving_);
-      const std::unique_ptr<Hosted> retired = std::move(member.vehicle);
+      Hosted* const retired = std::exchange(member.vehicle, nullptr);
       retired->sum_up(figures_, stretches_);
       pause.unlock();
       tell_driver({{"left", retired->name()}});
+      member.room.reset();
     }
   }
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "base/prefetch.hpp"
+#include "client/fetch_ahead.hpp"
 #include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_age.hpp"
@@ -16,7 +16,7 @@ class DelayLine {
   /// What the lines of one thread share.
   struct Air {
     std::mt19937_64 random;
-    std::vector<Bytes> spare;  // The last is the likeliest to be in the cache.
+    std::vector<DenseBytes> spare;  // The last is the likeliest to be in the cache.
   };
 
   /// Both outlive it.
@@ -38,7 +38,8 @@ class DelayLine {
       held.bytes = std::move(air_.spare.back());
       air_.spare.pop_back();
     }
-    append(held.bytes, packet);
+    held.bytes.resize(packet.size());
+    std::ranges::copy(packet, held.bytes.begin());
     if (packets_.size() == 1) due_ = held.due;
     return true;
   }
@@ -60,7 +61,7 @@ class DelayLine {
   [[nodiscard]] Duration due() const { return due_; }
   void fetch_queue() const { prefetch<2>(packets_.begin()); }
   void fetch_if_due(Duration now) const {
-    if (due_ <= now) prefetch<8>(packets_.front().bytes.data());
+    if (due_ <= now) prefetch_start(packets_.front().bytes, net::small_packet_bytes);
   }
 
  private:
@@ -69,11 +70,11 @@ class DelayLine {
   struct Packet {
     Duration due{};
     net::Route route = net::Route::datagram;
-    Bytes bytes;
+    DenseBytes bytes;
   };
 
   Duration due_ = forever;  // It spares a look at the queue, which is seldom in the cache.
-  net::FlatQueue<std::vector<Packet>> packets_;
+  net::FlatQueue<std::vector<Packet, DenseAllocator<Packet>>> packets_;
   const BadRadio& radio_;
   Air& air_;
 };

@@ -11,7 +11,9 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/dense_memory.hpp"
 #include "base/prefetch.hpp"
+#include "tagwarden/bytes.hpp"
 
 namespace tw::client {
 
@@ -22,11 +24,14 @@ inline void prefetch_between(const void* first, const void* end) {
   prefetch(last);
 }
 
-/// The start of a queue of bytes, and the room for that many more at its end.
+/// At most so many of the first bytes.
+inline void prefetch_start(ByteView bytes, std::size_t most) {
+  if (!bytes.empty()) prefetch_between(bytes.data(), bytes.data() + std::min(most, bytes.size()));
+}
+
+/// The room for that many more bytes at the end of a queue.
 template <class Queue>
-void prefetch_ends(const Queue& queue, std::size_t first, std::size_t more) {
-  if (first > 0 && !queue.empty())
-    prefetch_between(queue.begin(), queue.begin() + std::min(first, queue.size()));
+void prefetch_room(const Queue& queue, std::size_t more) {
   for (std::size_t at = 0; at < more; at += cache_line_bytes)
     // NOLINTNEXTLINE(*-no-int-to-ptr): it may lie beyond the queue's memory.
     prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(queue.end()) + at));

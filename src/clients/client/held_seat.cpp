@@ -166,18 +166,18 @@ void HeldSeat::flush() {
   });
 }
 
-const Received* HeldSeat::next_command() {
+bool HeldSeat::next_command(Received& command) {
   const std::unique_lock lock = enter();
-  const bool has_one = core_.take_command(command_);
+  const bool has_one = core_.take_command(command);
   if (!has_one && failure_) std::rethrow_exception(failure_);
   has_news_.store(core_.unread_bytes() > 0 || failure_, std::memory_order_relaxed);
-  if (!has_one) return nullptr;
-  command_.source = &source_;
+  if (!has_one) return false;
+  command.source = &source_;
   if (releases_) {
     const Time now = std::chrono::system_clock::now().time_since_epoch() - origin_;
-    releases_->record({layout_.shard, layout_.commander, command_.tag.time, now});
+    releases_->record({layout_.shard, layout_.commander, command.tag.time, now});
   }
-  return &command_;
+  return true;
 }
 
 void HeldSeat::remind_soon() {
@@ -189,9 +189,9 @@ void HeldSeat::remind_soon() {
   });
 }
 
-void HeldSeat::count_command(Duration age, bool is_fresh) {
+void HeldSeat::count_command(Tag tag, Duration age, bool is_fresh) {
   const std::unique_lock lock = enter();
-  if (command_.tag >= first_tag_) tally_.add(command_.tag.time, age, is_fresh);
+  if (tag >= first_tag_) tally_.add(tag.time, age, is_fresh);
 }
 
 void HeldSeat::begin_sign_off(Sign why) {
@@ -216,7 +216,8 @@ void HeldSeat::sign_off(Sign why) {
   while (changed_.wait_until(lock, instant_in(common_.options.schedule.deadline), has_news) &&
          core_.unread_bytes() > 0) {
     lock.unlock();
-    next_command();
+    Received unheeded;
+    next_command(unheeded);
     lock.lock();
   }
 }
@@ -227,10 +228,7 @@ bool HeldSeat::fetch_ahead(unsigned depth) const {
     return true;
   }
   if (!thread_.is_this_one()) return false;
-  if (has_news_) {
-    prefetch(command_.payload.data());
-    return false;
-  }
+  if (has_news_) return false;
   if (depth > 1) return call_ != nullptr && call_->fetch_ahead(depth - 2);
   core_.fetch_for_readings();
   prefetch(call_);

@@ -33,7 +33,7 @@ struct SeatsInCommon {
 /// a SeatCore does its ticks. This steps in for all else: a takeover, a refusal, a change and the sign-off.
 ///
 /// The hub's thread alone touches the link, and `mutex_` guards the rest.
-class HeldSeat {
+class HeldSeat : public Dense {
  public:
   /// Waits for the seat and its ports. Throws ClientError.
   static std::unique_ptr<HeldSeat> take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool);
@@ -51,12 +51,12 @@ class HeldSeat {
   /// Sends what the calls above have added.
   void flush();
   [[nodiscard]] bool has_news() const { return has_news_.load(std::memory_order_relaxed); }
-  /// It lasts until the next call. Null if there is none.
-  const Received* next_command();
+  /// Returns false if there is none.
+  bool next_command(Received& command);
   /// A command has been left unread, so the program is to hear of its arrival again.
   void remind_soon();
   /// How the watchdog has judged that command.
-  void count_command(Duration age, bool is_fresh);
+  void count_command(Tag tag, Duration age, bool is_fresh);
   void begin_sign_off(Sign why);
 
   /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for its
@@ -124,7 +124,6 @@ class HeldSeat {
   Time tenure_{};
   Tag first_tag_;
   SeatCore core_;
-  Received command_;
   const std::function<void()> on_arrival_;
   CommandTally tally_;
   Duration report_at_ = forever;

@@ -17,7 +17,7 @@
 namespace tw::client {
 
 /// A client's thread, its tunnels and its link to the directory. Calls that wait are for other threads.
-class Hub {
+class Hub : public Dense {
  public:
   /// An operator makes no tags, and must be able to ask a node that is alone.
   enum class Awaits : std::uint8_t { any_node, confirmed_time };

@@ -35,12 +35,12 @@ bool is_read_in_place(ByteView frame) {
 
 LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
                        Handlers handlers)
-    : io_(io),
-      topology_(topology),
-      shard_(shard),
+    : alarm_(io, [this] { tick(); }),
       options_(options),
       handlers_(std::move(handlers)),
-      alarm_(io, [this] { tick(); }) {
+      io_(io),
+      topology_(topology),
+      shard_(shard) {
   follow_nodes();
   if (options_.tunnels != nullptr) {
     watch_ = options_.tunnels->watch(shard);
@@ -148,10 +148,11 @@ bool LeaderLink::has_young_call() const {
 
 bool LeaderLink::fetch_ahead(unsigned depth) const {
   if (depth == 0) {
-    prefetch_all(this);
+    prefetch_between(this, &handlers_);
+    prefetch_all(&handlers_.messages);
+    prefetch_all(&handlers_.fetch_ahead);
     return true;
   }
-  if (depth == 1 && leader_) prefetch(&copies_[*leader_]);
   return handlers_.fetch_ahead && handlers_.fetch_ahead(depth - 1);
 }
 
@@ -250,9 +251,11 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   // With no more than this in them, the handlers need no memory of their own.
   const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
   const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
+    if (!may_have_spare_) return this->on_frame(at, frame);
     Copy& target = copies_[at];
     const bool takes_over = target.has_spare(number);
     std::unique_ptr<Call> spare = std::move(target.spare);
+    may_have_spare_ = std::ranges::any_of(copies_, [](const Copy& each) { return each.spare != nullptr; });
     // A slow line stalls now and then, and changing over would begin a large message again.
     if (takes_over && at == leader_ && target.connection->dead_air() < dead_line) return;
     if (takes_over) {
@@ -268,6 +271,7 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   };
   Copy& target = copies_[copy];
   if (as_spare) target.spare_number = dialled_;
+  may_have_spare_ |= as_spare;
   (as_spare ? target.spare : target.connection) =
       options_.tunnels != nullptr
           ? options_.tunnels->call(

@@ -17,6 +17,7 @@
 #include <string>
 #include <vector>
 
+#include "base/dense_memory.hpp"
 #include "client/connection.hpp"
 #include "client/federation_clock.hpp"
 #include "protocol/client_messages.hpp"
@@ -50,7 +51,7 @@ struct SearchLimits {
 };
 
 /// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
-class LeaderLink {
+class LeaderLink : public Dense {
  public:
   struct Options {
     Duration patience{};
@@ -159,32 +160,35 @@ class LeaderLink {
   void drop(std::size_t copy, const std::string& state);
   void hang_up_on_others();
 
+  // What each frame of the leader's needs comes first.
+  std::optional<std::size_t> leader_;
+  bool may_have_spare_ = false;
+  bool is_idle_ = false;
+  Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
+  Instant review_at_{};
+  Alarm alarm_;
+  Options options_;
+  Handlers handlers_;
+  // The rest.
   boost::asio::io_context& io_;
   const Topology& topology_;
   ShardId shard_;
-  Options options_;
-  Handlers handlers_;
   std::shared_ptr<TakeoverWatch> watch_;  // Only with tunnels.
   std::vector<Copy> copies_;
   std::uint64_t nodes_version_ = 0;
-  std::optional<std::size_t> leader_;
   Term term_ = 0;
   std::uint32_t dialled_ = 0;
   std::size_t last_dialled_ = 0;
   Permits::Permit search_permit_;
   Permits::Permit call_permit_;
   bool told_outdated_ = false;
-  Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
   std::optional<Instant> cut_off_since_;  // From a leader that a follower hears.
   Instant answered_at_ = steady_now();    // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
-  Instant review_at_{};
-  bool is_idle_ = false;
   Instant idle_at_{};                   // When neither the owner nor the link last awaited anything.
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
-  Alarm alarm_;
 };
 
 }  // namespace tw::client

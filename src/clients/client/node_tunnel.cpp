@@ -22,11 +22,11 @@ constexpr Duration time_to_end_handshake = 1s;
 
 }  // namespace
 
-class NodeTunnel::TunnelledCall final : public Call {
+class NodeTunnel::TunnelledCall final : public Call, public Dense {
  public:
   TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers, Carrier carrier)
       : tunnel_(std::move(tunnel)),
-        state_(std::make_shared<CallState>(std::move(handlers))),
+        state_(std::allocate_shared<CallState>(DenseAllocator<CallState>{}, std::move(handlers))),
         number_(++tunnel_->last_call_) {
     tunnel_->calls_[number_] = state_;
     if (carrier == Carrier::line) state_->line.emplace(trust::Session::Side::caller, max_reply_bytes);

@@ -11,7 +11,7 @@ namespace tw {
 
 using client::HeldSeat;
 
-class RawRoamer::Journey {
+class RawRoamer::Journey : public Dense {
  public:
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
@@ -144,7 +144,7 @@ class RawRoamer::Journey {
     bool is_taken = false;
     std::atomic<bool> counts = false;
     std::atomic<bool> has_lapsed = false;
-    Bytes latest;
+    DenseBytes latest;
 
     [[nodiscard]] bool is_counting() const { return counts; }
   };
@@ -253,24 +253,29 @@ class RawRoamer::Journey {
       const std::size_t device = stay.watch - watches_.data();
       // Waiting here would hold up the other vehicles of this thread.
       if (watchdog_.must_wait(device)) return stay.seat->remind_soon();
-      const Received* command = nullptr;
-      attempt(stay, [&] { command = stay.seat->next_command(); });
-      if (command == nullptr) return;
+      // The last vehicle's room is still in the cache. It is borrowed, since `obey_` may poll another.
+      thread_local Bytes room;
+      Received command{.payload = std::move(room)};
+      bool has_one = false;
+      attempt(stay, [&] { has_one = stay.seat->next_command(command); });
+      if (!has_one) return;
       Watch& watch = *stay.watch;
       bool was_fresh = false;
       const auto act = [&](bool fresh) {
         was_fresh = fresh;
         if (!fresh) return;
-        watch.latest = command->payload;
+        watch.latest.resize(command.payload.size());
+        std::ranges::copy(command.payload, watch.latest.begin());
         watch.has_lapsed = false;
         watch.counts = true;
         obey_all();
       };
-      const Age age = client_.age(command->tag);
-      watchdog_.supervise(command->tag, age, act, device);
-      if (stay.seat) stay.seat->count_command(age, was_fresh);
+      const Age age = client_.age(command.tag);
+      watchdog_.supervise(command.tag, age, act, device);
+      if (stay.seat) stay.seat->count_command(command.tag, age, was_fresh);
       if (common_.options.on_command && stay.counts())
-        common_.options.on_command(stay.pool, *command, was_fresh);
+        common_.options.on_command(stay.pool, command, was_fresh);
+      room = std::move(command.payload);
     }
   }
 
@@ -346,7 +351,7 @@ class RawRoamer::Journey {
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
   detail::Lookout watchdog_{choose_crew(), schedules_for(common_.options.schedule),
                             [this](std::size_t device) { lapse(device); }};
-  std::list<Stay> stays_;
+  std::list<Stay, DenseAllocator<Stay>> stays_;
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};
 };
@@ -376,10 +381,7 @@ void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
 void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
-bool RawRoamer::fetch_ahead(unsigned depth) const {
-  if (depth == 0) prefetch(encoded_.data());
-  return journey_->fetch_ahead(depth);
-}
+bool RawRoamer::fetch_ahead(unsigned depth) const { return journey_->fetch_ahead(depth); }
 bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }
 void RawRoamer::poll() { journey_->poll(); }
 

@@ -12,6 +12,14 @@ struct CommandHead {
   std::uint32_t bytes = 0;
 };
 
+template <class Head>
+void put_record(DenseBytes& queue, const Head& head, ByteView payload) {
+  const std::size_t at = queue.size();
+  queue.resize(at + sizeof head + payload.size());
+  std::memcpy(&queue[at], &head, sizeof head);
+  std::ranges::copy(payload, queue.data() + at + sizeof head);
+}
+
 }  // namespace
 
 SeatCore::Item SeatCore::item_at(std::size_t offset) const {
@@ -21,8 +29,7 @@ SeatCore::Item SeatCore::item_at(std::size_t offset) const {
 }
 
 void SeatCore::push(const Item& item, ByteView payload) {
-  std::memcpy(grow(items_.tail(), sizeof item), &item, sizeof item);
-  append(items_.tail(), payload);
+  put_record(items_.tail(), item, payload);
   first_stale_at_ = std::min(first_stale_at_, item.stale_at);
 }
 
@@ -165,8 +172,7 @@ bool SeatCore::on_commands(ByteView frame) {
   try {
     const protocol::Cursor after =
         protocol::read_commands(frame, [this](std::uint32_t /*channel*/, Tag tag, ByteView payload) {
-          encode(commands_.tail(), CommandHead{tag, static_cast<std::uint32_t>(payload.size())});
-          append(commands_.tail(), payload);
+          put_record(commands_.tail(), CommandHead{tag, static_cast<std::uint32_t>(payload.size())}, payload);
         });
     cursor_ = std::max(cursor_, std::optional{after});
   } catch (const DecodeError&) {
@@ -180,7 +186,7 @@ bool SeatCore::take_command(Received& command) {
   if (commands_.empty()) return false;
   ByteView rest{commands_.begin(), commands_.end()};
   CommandHead head;
-  decode(rest, head);
+  std::memcpy(&head, take(rest, sizeof head).data(), sizeof head);
   command.tag = head.tag;
   command.payload.clear();
   append(command.payload, take(rest, head.bytes));

@@ -50,10 +50,10 @@ class SeatCore {
   bool take_command(Received& command);
 
   /// These start fetching the memory that it has elsewhere.
-  void fetch_for_readings() const { prefetch_ends(items_, 0, usual_readings_bytes); }
+  void fetch_for_readings() const { prefetch_room(items_, usual_readings_bytes); }
   void fetch_for_commands() const {
-    prefetch_ends(items_, 2 * usual_readings_bytes, 0);
-    prefetch_ends(commands_, 0, 2 * cache_line_bytes);
+    prefetch_start(items_, 2 * usual_readings_bytes);
+    prefetch_room(commands_, cache_line_bytes);
   }
 
   [[nodiscard]] bool was_opened() const { return was_opened_; }
@@ -86,7 +86,7 @@ class SeatCore {
   void visit_and_remove(std::size_t from, Visit visit);
   void push(const Item& item, ByteView payload);
 
-  net::FlatQueue<Bytes> items_;
+  net::FlatQueue<DenseBytes> items_;
   std::size_t window_bytes_;
   std::uint64_t saved_ = 0;         // The first item has the next place.
   std::uint64_t sent_ = 0;          // The last place that this connection has carried,
@@ -98,7 +98,7 @@ class SeatCore {
   std::uint64_t dropped_ = 0;
   bool was_opened_ = false;
   bool is_open_ = false;  // On this connection.
-  net::FlatQueue<Bytes> commands_;
+  net::FlatQueue<DenseBytes> commands_;
   std::optional<protocol::Cursor> cursor_;
 };
 

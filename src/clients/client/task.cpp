@@ -4,7 +4,7 @@
 namespace tw {
 
 /// For the thread alone.
-class ClientTask::Running final : public client::IoThread::Member {
+class ClientTask::Running final : public client::IoThread::Member, public Dense {
  public:
   Running(client::IoThread& thread, std::function<Duration()> step, FetchAhead fetch_ahead)
       : thread_(thread), step_(std::move(step)), fetch_ahead_(std::move(fetch_ahead)) {}

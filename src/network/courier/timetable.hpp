@@ -10,7 +10,7 @@
 namespace tw::net {
 
 /// When each of a thread's tunnels or alarms is due. Times are put off far more often than they come, so
-/// setting one is a single store, and finding those that have come reads one array.
+/// setting one moves nothing, and finding those that have come reads a bound for each cache line of them.
 template <class Owner>
 class Timetable {
  public:
@@ -21,7 +21,10 @@ class Timetable {
     if (free_.empty()) {
       free_.push_back(owners_.size());
       owners_.emplace_back();
-      times_.push_back(forever);
+      if (owners_.size() > times_.size()) {
+        times_.resize(times_.size() + block, forever);
+        bounds_.push_back(forever);
+      }
     }
     const Slot slot = free_.back();
     free_.pop_back();
@@ -38,6 +41,7 @@ class Timetable {
 
   void set(Slot slot, Duration time) {
     times_[slot] = time;
+    bounds_[slot / block] = std::min(bounds_[slot / block], time);
     earliest_ = std::min(earliest_, time);
   }
   /// None is due before this.
@@ -50,14 +54,11 @@ class Timetable {
     if (now < earliest_) return false;
     due_.clear();
     Duration earliest = forever;
-    for (const Duration& time : times_) {
-      if (time > now) [[likely]] {
-        earliest = std::min(earliest, time);
-      } else {
-        due_.emplace_back(time, &time - times_.data());
-        prefetch<2>(owners_[due_.back().second]);
-      }
+    for (Duration& bound : bounds_) {
+      if (bound <= now) bound = collect_due((&bound - bounds_.data()) * block, now);
+      earliest = std::min(earliest, bound);
     }
+    for (const auto& [time, slot] : due_) prefetch<2>(owners_[slot]);
     earliest_ = earliest;
     std::ranges::sort(due_);
     for (const auto& [time, slot] : due_) {
@@ -69,7 +70,23 @@ class Timetable {
   }
 
  private:
+  static constexpr Slot block = cache_line_bytes / sizeof(Duration);
+
+  /// Returns the earliest of the block's other times.
+  Duration collect_due(Slot first, Duration now) {
+    Duration earliest = forever;
+    for (Slot slot = first; slot < first + block; ++slot) {
+      if (times_[slot] > now) {
+        earliest = std::min(earliest, times_[slot]);
+      } else {
+        due_.emplace_back(times_[slot], slot);
+      }
+    }
+    return earliest;
+  }
+
   std::vector<Duration> times_;
+  std::vector<Duration> bounds_;  // None of that block is due before this.
   std::vector<Owner*> owners_;
   std::vector<Slot> free_;
   std::vector<std::pair<Duration, Slot>> due_;

@@ -1,8 +1,13 @@
 #include "trust/credentials.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <ctime>
 #include <optional>
 
+#include "storage/followed_folders.hpp"
 #include "tagwarden/codec.hpp"
 #include "trust/certificate.hpp"
 #include "trust/pem.hpp"
@@ -11,6 +16,8 @@ namespace tw::trust {
 namespace {
 
 constexpr long max_certificate_bytes = 16'384;
+/// Some file systems round their times to two seconds.
+constexpr std::int64_t seconds_to_settle = 3;
 
 /// What our own authority has signed is good from that moment, so a start in the future only shows that this
 /// host's clock is behind. A vehicle may boot in 1970.
@@ -87,12 +94,44 @@ Duration Credentials::time_left() const {
 }
 
 bool Credentials::refresh() {
-  mark_lapsed([](X509* certificate) { return trust::time_left(certificate) < Duration{}; });
+  if (std::time(nullptr) >= first_expiry_) mark_expired();
+  // Reading the files would be a thirtieth of all that a vehicle does.
+  const std::optional<Stamps> stamps = stamp_files();
+  if (stamps && stamps == loaded_) return false;
+  loaded_.reset();
   const std::string before = trusted_;
   // One after the other, so that a withdrawal counts even while our own file is broken.
   const bool trust_changed = load(own_, read_trusted());
   if (trust_changed) review_peers(before);
-  return load(read_pem(identity_, Secrecy::secret), trusted_) || trust_changed;
+  const bool own_changed = load(read_pem(identity_, Secrecy::secret), trusted_);
+  loaded_ = stamps;
+  return own_changed || trust_changed;
+}
+
+std::optional<Credentials::Stamps> Credentials::stamp_files() const {
+  Stamps stamps;
+  auto* stamp = stamps.begin();
+  for (const fs::path* file : {&identity_, &trusted_file_}) {
+    struct statx about {};
+    if (::statx(AT_FDCWD, storage::present_path(*file).c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &about) != 0 ||
+        std::abs(std::time(nullptr) - about.stx_ctime.tv_sec) < seconds_to_settle)
+      return std::nullopt;
+    *stamp++ = {about.stx_ino, about.stx_size, static_cast<std::uint64_t>(about.stx_ctime.tv_sec), about.stx_ctime.tv_nsec};
+  }
+  return stamps;
+}
+
+void Credentials::mark_expired() {
+  // A peer that is admitted from here on has it look again.
+  std::int64_t unchanged = first_expiry_ = std::numeric_limits<std::int64_t>::max();
+  std::int64_t first = unchanged;
+  const std::int64_t now = std::time(nullptr);
+  mark_lapsed([&](X509* certificate) {
+    const Duration left = trust::time_left(certificate);
+    first = std::min(first, now + left / std::chrono::seconds{1});
+    return left < Duration{};
+  });
+  first_expiry_.compare_exchange_strong(unchanged, first);
 }
 
 Signed Credentials::sign(Bytes body) const {
@@ -136,7 +175,7 @@ Bytes open_operators_file(const Credentials* credentials, ByteView file) {
 }
 
 std::string Credentials::read_trusted() const {
-  return read_pem(trusted_file(identity_.parent_path()), Secrecy::open);
+  return read_pem(trusted_file_, Secrecy::open);
 }
 
 bool Credentials::load(std::string own, std::string trusted) {
@@ -148,7 +187,7 @@ bool Credentials::load(std::string own, std::string trusted) {
   if (holder.label() != holder_.label())
     throw Error("{} now names {}, and not {}", identity_.string(), holder.label(), holder_.label());
   Context fresh = new_context();
-  add_trust(fresh.get(), trusted, trusted_file(identity_.parent_path()));
+  add_trust(fresh.get(), trusted, trusted_file_);
   if (SSL_CTX_use_cert_and_key(fresh.get(), decoded(certificate), first_key(own, identity_).get(), nullptr,
                                1) != 1)
     throw Error("{} cannot be used: {}", identity_.string(), take_failure());
@@ -210,6 +249,7 @@ std::shared_ptr<const Peer> Credentials::admit(X509* certificate, const SSL_CTX*
   must(X509_up_ref(certificate));
   peer->certificate = {certificate, X509_free};
   peers_[fingerprint] = peer;
+  first_expiry_ = 0;
   return peer;
 }
 

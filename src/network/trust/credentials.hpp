@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
@@ -51,18 +53,27 @@ class Credentials {
   friend class Session;
   using Context = std::shared_ptr<ssl_ctx_st>;
 
+  /// Of the two files. They differ whenever those may.
+  using Stamps = std::array<std::array<std::uint64_t, 4>, 2>;
+
+  /// None if a file is missing, or so new that a further change might leave its times as they are.
+  [[nodiscard]] std::optional<Stamps> stamp_files() const;
   [[nodiscard]] Context context() const;
   /// For a certificate that a handshake has verified under `verified_by`.
   std::shared_ptr<const Peer> admit(x509_st* certificate, const ssl_ctx_st* verified_by);
   [[nodiscard]] std::string read_trusted() const;
   bool load(std::string own, std::string trusted);
+  void mark_expired();
   void review_peers(const std::string& trusted_before);
   void mark_lapsed(const std::function<bool(x509_st*)>& has_lapsed);
 
   fs::path identity_;
+  fs::path trusted_file_ = trusted_file(identity_.parent_path());
   Holder holder_;
   std::string own_;  // The two files, as last loaded.
   std::string trusted_;
+  std::optional<Stamps> loaded_;  // From just before both were last found sound.
+  std::atomic<std::int64_t> first_expiry_ = 0;  // No peer's certificate ends before this second of the epoch.
   std::atomic<std::uint64_t> renewals_ = 0;  // How often the identity has changed.
   mutable std::mutex mutex_;
   Context context_;

@@ -224,6 +224,19 @@ TEST_F(Trust, AWithdrawalEndsOpenConnectionsAndNewOnes) {
   expect_error([&] { authority_.withdraw("gatehouse"); }, "no certificate was issued");
 }
 
+TEST_F(Trust, FilesThatHaveLongStoodStillAreTakenUpEvenIfTheyKeepTheirSizeAndDate) {
+  const auto node = load(quay_);
+  const Call open{load(gatehouse_), node};
+  const std::time_t settled = std::time(nullptr) + 3;
+  while (std::time(nullptr) <= settled) std::this_thread::sleep_for(100ms);
+  EXPECT_FALSE(node->refresh());
+  EXPECT_FALSE(node->refresh());
+  const auto date = fs::last_write_time(file(quay_));
+  std::fstream{file(quay_)} << std::string(fs::file_size(file(quay_)), ' ');
+  fs::last_write_time(file(quay_), date);
+  for (int again = 0; again < 2; ++again) expect_error([&] { node->refresh(); }, "holds no certificate");
+}
+
 TEST_F(Trust, AWithdrawalCountsWhileTheNodesOwnFileIsBroken) {
   const auto node = load(quay_);
   const Call open{load(gatehouse_), node};
@@ -262,9 +275,11 @@ TEST_F(Trust, AConnectionLapsesWithItsCertificate) {
   const fs::path brief = scratch_.path() / "brief";
   Authority{brief}.provide_for({"quay"});
   const auto node = std::make_shared<Credentials>(identity_file(brief, quay_));
+  node->refresh();
   Authority{brief, 3s}.issue(gatehouse_);
   const auto client = std::make_shared<Credentials>(identity_file(brief, gatehouse_));
   const Call call{client, node};
+  node->refresh();
   while (client->time_left() >= 0s) std::this_thread::sleep_for(100ms);
   node->refresh();
   EXPECT_TRUE(call.node.lapsed());

@@ -73,6 +73,7 @@ class PortOfSpool final : public SpoolDestination {
   spooled::Count begin(const std::string& session) override {
     relay_ = make_relay(hub_, shard_, {.session = session});
     port_.reset();
+    reminder_ = 0;
     return saved_earlier_by(*relay_);
   }
 
@@ -87,7 +88,13 @@ class PortOfSpool final : public SpoolDestination {
     relay_->wait_saved(relay_->send_all(open_port(), items));
   }
 
+  void remind(const Outgoing& silence) override {
+    relay_->wait_saved(reminder_);
+    reminder_ = relay_->send(open_port(), silence);
+  }
+
   [[nodiscard]] std::int64_t items_saved() const override {
+    relay_->wait_saved(reminder_);
     return static_cast<std::int64_t>(relay_->saved());
   }
 
@@ -128,6 +135,7 @@ class PortOfSpool final : public SpoolDestination {
   Identity identity_;
   std::unique_ptr<Relay> relay_;
   std::optional<RawPort> port_;
+  std::uint64_t reminder_ = 0;  // The last, as the relay numbers it.
 };
 
 }  // namespace

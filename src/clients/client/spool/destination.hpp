@@ -41,6 +41,8 @@ class SpoolDestination {
   virtual Tenure sign_on() = 0;
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;
+  /// Need wait only until the last such item is saved, since nothing depends on this one.
+  virtual void remind(const Outgoing& silence) { send({&silence, 1}); }
   /// Since `begin`, and of any kind.
   [[nodiscard]] virtual std::int64_t items_saved() const = 0;
   virtual void sign_off(Sign why) = 0;

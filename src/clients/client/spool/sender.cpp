@@ -205,6 +205,7 @@ bool SpoolSender::work() {
   destination_->require_welcome();
   std::unique_lock lock(mutex_);
   const std::uint64_t asked = asked_;
+  const bool is_routine = done_ == asked;
   // Folders that are put back from copies keep the federation's id. That breaks a session, but a spool that
   // has none open must ask.
   const bool must_ask = !shift_ && (done_ != asked || wall_time() >= prune_at_);
@@ -233,7 +234,7 @@ bool SpoolSender::work() {
   } else if (due.sign_off) {
     sign_off(*due.sign_off);
   } else if (due.messages.empty()) {
-    send_silence(*shift_, now);
+    send_silence(*shift_, now, is_routine);
   } else {
     send(*shift_, std::move(due.messages), now);
   }
@@ -295,11 +296,11 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
 }
 
 // Even one that promises nothing is refused once the tenure is over, and shows a new leader who is there.
-void SpoolSender::send_silence(Shift& shift, Time now) {
+void SpoolSender::send_silence(Shift& shift, Time now, bool is_routine) {
   Outgoing silence{.progress = Tag{}};
   if (destination_->identity().client_tags && Tag{now} > shift.tenure.first)
     silence.progress = shift.tenure.first = Tag{now};
-  destination_->send({&silence, 1});
+  is_routine ? destination_->remind(silence) : destination_->send({&silence, 1});
 }
 
 void SpoolSender::sign_off(Sign why) {

@@ -72,7 +72,7 @@ class SpoolSender {
   /// Translates the others for the port. Returns whether there were any.
   bool set_aside_faulty(const Shift& shift, SpoolFile::Due& due);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
-  void send_silence(Shift& shift, Time now);
+  void send_silence(Shift& shift, Time now, bool is_routine);
   void sign_off(Sign why);
   void prune();
   void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);

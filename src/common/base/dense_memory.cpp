@@ -1,0 +1,75 @@
+#include "base/dense_memory.hpp"
+
+#include <pthread.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <memory>
+#include <mutex>
+#include <new>
+#include <utility>
+
+#include "base/prefetch.hpp"
+
+namespace tw {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr std::size_t largest_dense_block = 0;  // A sanitizer watches only the heap.
+#else
+constexpr std::size_t largest_dense_block = std::size_t{16} << 10U;
+#endif
+constexpr std::size_t huge_page_bytes = std::size_t{2} << 20U;
+/// Enough for a program with a few clients, which then needs no huge page.
+constexpr std::size_t first_slab_bytes = std::size_t{256} << 10U;
+
+/// Sizes have four significant bits, so that a block which comes back soon finds a taker.
+constexpr std::size_t lines_for(std::size_t bytes) {
+  const std::size_t lines = std::max<std::size_t>(1, (bytes + cache_line_bytes - 1) / cache_line_bytes);
+  const std::size_t step = std::max<std::size_t>(1, std::bit_floor(lines) / 8);
+  return (lines + step - 1) / step * step;
+}
+
+struct DensePool {
+  std::mutex mutex;
+  char* unused = nullptr;
+  std::size_t unused_bytes = 0;
+  std::array<void*, lines_for(largest_dense_block) + 1> given_back{};  // By lines. Each leads to the next.
+
+  void add_slab() {
+    const bool is_huge = unused != nullptr;
+    const std::size_t bytes = is_huge ? huge_page_bytes : first_slab_bytes;
+    unused = static_cast<char*>(::operator new(bytes, std::align_val_t{is_huge ? bytes : cache_line_bytes}));
+    unused_bytes = bytes;
+    if (is_huge) ::madvise(unused, bytes, MADV_HUGEPAGE);
+  }
+};
+
+constinit DensePool dense_pool;  // NOLINT(*-non-const-global-variables): one for the process, like the heap.
+
+// Another thread may have been in the middle of a change, so a child of `fork` begins afresh.
+const int dense_pool_survives_forks = ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool); });
+
+}  // namespace
+
+void* take_dense(std::size_t bytes) {
+  if (bytes >= largest_dense_block) return ::operator new(bytes, std::align_val_t{cache_line_bytes});
+  const std::size_t lines = lines_for(bytes);
+  const std::scoped_lock lock(dense_pool.mutex);
+  void*& spare = dense_pool.given_back.at(lines);
+  if (spare != nullptr) return std::exchange(spare, *static_cast<void**>(spare));
+  const std::size_t size = lines * cache_line_bytes;
+  if (dense_pool.unused_bytes < size) dense_pool.add_slab();
+  dense_pool.unused_bytes -= size;
+  return std::exchange(dense_pool.unused, dense_pool.unused + size);
+}
+
+void give_back_dense(void* block, std::size_t bytes) noexcept {
+  if (bytes >= largest_dense_block) return ::operator delete(block, std::align_val_t{cache_line_bytes});
+  const std::scoped_lock lock(dense_pool.mutex);
+  *static_cast<void**>(block) = std::exchange(dense_pool.given_back.at(lines_for(bytes)), block);
+}
+
+}  // namespace tw
