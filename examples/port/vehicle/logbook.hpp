@@ -26,7 +26,8 @@ using DecisionCounts = std::map<std::int64_t, Decisions>;
 /// Nearly always it is one of the last few, and the way down the tree to those is out of the cache.
 inline Decisions& decisions_at(DecisionCounts& counts, std::int64_t number) {
   constexpr std::int64_t few = 8;
-  for (auto at = counts.rbegin(); at != counts.rend() && at->first >= number && at->first < number + few; ++at) {
+  for (auto at = counts.rbegin(); at != counts.rend() && at->first >= number && at->first < number + few;
+       ++at) {
     if (at->first == number) return at->second;
   }
   return counts[number];

@@ -38,8 +38,7 @@ class DelayLine {
       held.bytes = std::move(air_.spare.back());
       air_.spare.pop_back();
     }
-    held.bytes.resize(packet.size());
-    std::ranges::copy(packet, held.bytes.begin());
+    append(held.bytes, packet);
     if (packets_.size() == 1) due_ = held.due;
     return true;
   }

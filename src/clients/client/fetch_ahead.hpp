@@ -13,7 +13,6 @@
 
 #include "base/dense_memory.hpp"
 #include "base/prefetch.hpp"
-#include "tagwarden/bytes.hpp"
 
 namespace tw::client {
 

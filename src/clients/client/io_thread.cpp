@@ -74,7 +74,7 @@ bool IoThread::turn() {
   for (const epoll_event& event : std::span{events}.first(count)) {
     auto& member = *static_cast<Member*>(event.data.ptr);
     member.has_datagrams_ = true;
-    stir(member);
+    stir(member, Work::reading);
   }
   // Alarms come second, or a thread that was held up would take that for the nodes' silence.
   const bool served = serve_stirred();
@@ -83,22 +83,28 @@ bool IoThread::turn() {
 }
 
 bool IoThread::serve_stirred() {
-  if (stirred_.empty()) return false;
-  const Duration now = steady_now().time_since_epoch();
-  while (!stirred_.empty()) {
-    boost::container::static_vector<const Member*, members_in_batch> batch;
-    for (auto next = stirred_.begin(); next != stirred_.end() && batch.size() < members_in_batch; ++next)
-      batch.push_back(&*next);
-    std::size_t left = batch.size();
-    for (unsigned depth = 0; !batch.empty(); ++depth)
-      boost::remove_erase_if(batch, [&](const Member* member) { return !member->fetch_ahead(depth, now); });
-    for (; left > 0 && !stirred_.empty(); --left) {
-      Member& member = stirred_.front();
-      stirred_.pop_front();
-      member.take_turn(std::exchange(member.has_datagrams_, false));
+  bool served = false;
+  for (; !std::ranges::all_of(stirred_, &Members::empty); served = true) {
+    for (Members& members : stirred_) {
+      if (!members.empty()) serve_batch(members);
     }
   }
-  return true;
+  return served;
+}
+
+void IoThread::serve_batch(Members& members) {
+  const Duration now = steady_time();
+  boost::container::static_vector<const Member*, members_in_batch> batch;
+  for (auto next = members.begin(); next != members.end() && batch.size() < members_in_batch; ++next)
+    batch.push_back(&*next);
+  std::size_t left = batch.size();
+  for (unsigned depth = 0; !batch.empty(); ++depth)
+    boost::remove_erase_if(batch, [&](const Member* member) { return !member->fetch_ahead(depth, now); });
+  for (; left > 0 && !members.empty(); --left) {
+    Member& member = members.front();
+    members.pop_front();
+    member.take_turn(std::exchange(member.has_datagrams_, false));
+  }
 }
 
 void IoThread::wait_for_work() {

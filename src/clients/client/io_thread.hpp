@@ -35,6 +35,10 @@ class IoThread {
   using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
  public:
+  /// What a member is stirred for. Members with the same work are served one after another, so that its code
+  /// stays in the nearest cache, and the kernel's too.
+  enum class Work : std::uint8_t { reading, sending, opening, answering, stepping, writing };
+
   /// A tunnel or a task.
   class Member : public Hook {
    public:
@@ -67,16 +71,16 @@ class IoThread {
   /// Returns false if the system will not have it. Call `forget` before closing the socket.
   bool watch(int socket, Member& member) const;
   void forget(int socket) const;
-  /// It gets its turn after whatever else the thread has to do, so that one packet takes it all.
-  void stir(Member& member) {
-    if (!member.is_linked()) stirred_.push_back(member);
+  /// It gets one turn for all that it is stirred for until then, so that one packet takes it all.
+  void stir(Member& member, Work work) {
+    if (!member.is_linked()) stirred_.at(static_cast<std::size_t>(work)).push_back(member);
   }
 
   [[nodiscard]] bool is_this_one() const { return id_ == std::this_thread::get_id(); }
 
   /// Runs `work` on the thread, and waits for its result.
-  template <class Work>
-  auto run(Work work) {
+  template <class Job>
+  auto run(Job work) {
     if (is_this_one()) return work();
     std::packaged_task<decltype(work())()> task(std::move(work));
     auto result = task.get_future();
@@ -101,12 +105,15 @@ class IoThread {
   DelayLine::Air air{std::mt19937_64{random_number()}};
 
  private:
+  using Members = boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>>;
+
   IoThread();
 
   void take_turns();
   /// These return whether there was any work.
   bool turn();
   bool serve_stirred();
+  static void serve_batch(Members& members);
   void rest(Instant turn_began, unsigned idle_turns);
   void wait_for_work();
 
@@ -119,7 +126,7 @@ class IoThread {
   bool awaits_sockets_ = false;
   bool is_behind_ = false;
   std::atomic<std::thread::id> id_;
-  boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>> stirred_;
+  std::array<Members, static_cast<std::size_t>(Work::writing) + 1> stirred_;
   std::thread thread_;
 };
 

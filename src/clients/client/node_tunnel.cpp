@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using net::CallWord;
 using net::Route;
+using Work = IoThread::Work;
 
 constexpr int client_buffer_bytes = 2 << 20;
 /// More than the socket holds.
@@ -50,7 +51,7 @@ class NodeTunnel::TunnelledCall final : public Call, public Dense {
     if (!state_->line) return tunnel_->send({number_}, frame);
     state_->line->send(frame, arrive_by);
     tunnel_->ticks_at_ = Duration{};
-    tunnel_->thread_.stir(*tunnel_);
+    tunnel_->thread_.stir(*tunnel_, Work::writing);
   }
 
   [[nodiscard]] bool fetch_ahead(unsigned depth) const override {
@@ -96,9 +97,9 @@ class NodeTunnel::TunnelledCall final : public Call, public Dense {
 
 NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio)
     : thread_(thread),
-      radio_(radio),
       leaving_(radio_, thread.air),
       arriving_(radio_, thread.air),
+      radio_(radio),
       topology_(topology),
       address_(std::move(address)),
       longest_silence_(jittered(silence_of_busy_node)) {}
@@ -207,7 +208,7 @@ bool NodeTunnel::read_datagrams() {
 
 void NodeTunnel::on_packet(std::span<std::uint8_t> packet, Route route) {
   if (!arriving_.takes(packet, route, steady_time())) receive(packet, route);
-  thread_.stir(*this);
+  thread_.stir(*this, Work::writing);
 }
 
 void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
@@ -308,7 +309,7 @@ void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
 
 void NodeTunnel::pump_soon() {
   has_news_ = true;
-  thread_.stir(*this);
+  thread_.stir(*this, Work::writing);
 }
 
 bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
@@ -356,19 +357,20 @@ void NodeTunnel::take_turn(bool has_datagrams) {
   if (!is_set_up_) ticks_at_ = forever;
   const bool ticks = now >= ticks_at_;
   if ((writes || ticks) && has_lapsed()) return end(lapsed_node);
-  Bytes& out = thread_.writer.bytes();
-  leaving_.release(now, [&](ByteView packet, Route route) {
-    append(out, packet);
-    transmit(out.size() - packet.size(), route);
-  });
+  leaving_.release(now, std::bind_front(&NodeTunnel::transmit, this));
   if (writes) write_packets(steady_time());
   if (ticks) write_ticks(steady_time());
   if (std::exchange(has_stream_packets_, false)) connection_->flush();
-  // A socket keeps the address that this host had when it was opened.
-  const int error = thread_.writer.send(socket_);
+  if (writes || ticks) note_send_error(thread_.writer.send(socket_));
+  const Duration due = std::min({writes_at_, ticks_at_, leaving_.due(), arriving_.due()});
+  next_work_ = due == leaving_.due() ? Work::sending : due == arriving_.due() ? Work::opening : Work::writing;
+  alarm_.set_for(Instant{due});
+}
+
+/// A socket keeps the address that this host had when it was opened.
+void NodeTunnel::note_send_error(int error) {
   if ((error == ENETUNREACH || error == EINVAL || error == EBADF) && steady_now() >= reopen_after_)
     open_socket();
-  alarm_.set_for(Instant{std::min({writes_at_, ticks_at_, leaving_.due(), arriving_.due()})});
 }
 
 void NodeTunnel::write_packets(Duration now) {
@@ -398,26 +400,28 @@ void NodeTunnel::write_ticks(Duration now) {
   if (tunnel_->take_news()) write_packets(now);
 }
 
-// For these two, the packet is at the end of the writer's bytes.
-
+/// The packet is at the end of the writer's bytes.
 void NodeTunnel::launch(std::size_t start, Route route, Duration now) {
   Bytes& out = thread_.writer.bytes();
+  const ByteView packet = ByteView{out}.subspan(start);
   if (route == Route::datagram) thread_.datagrams.fetch_add(1, std::memory_order_relaxed);
-  if (!leaving_.takes(ByteView{out}.subspan(start), route, now)) return transmit(start, route);
-  out.resize(start);
+  if (leaving_.takes(packet, route, now)) return out.resize(start);
+  if (route == Route::stream) {
+    transmit(packet, route);
+    return out.resize(start);
+  }
+  thread_.writer.address_to_peer();
+  if (thread_.writer.is_full()) thread_.writer.send(socket_);
 }
 
-void NodeTunnel::transmit(std::size_t start, Route route) {
-  Bytes& out = thread_.writer.bytes();
+void NodeTunnel::transmit(ByteView packet, Route route) {
   if (route == Route::datagram) {
-    thread_.writer.address_to_peer();
-    if (thread_.writer.is_full()) thread_.writer.send(socket_);
+    if (::send(socket_, packet.data(), packet.size(), MSG_DONTWAIT) < 0) note_send_error(errno);
     return;
   }
   has_stream_packets_ = true;
-  encode(connection_->outgoing(), static_cast<std::uint32_t>(out.size() - start));
-  append(connection_->outgoing(), ByteView{out}.subspan(start));
-  out.resize(start);
+  encode(connection_->outgoing(), static_cast<std::uint32_t>(packet.size()));
+  append(connection_->outgoing(), packet);
 }
 
 /// The node's last words may still lie in the socket.

@@ -63,7 +63,8 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void write_ticks(Duration now);
   [[nodiscard]] bool has_lapsed() const { return node_ && node_->lapsed.load(std::memory_order_relaxed); }
   void launch(std::size_t start, net::Route route, Duration now);
-  void transmit(std::size_t start, net::Route route);
+  void transmit(ByteView packet, net::Route route);
+  void note_send_error(int error);
   void on_connection_closed(const std::string& cause);
   void end(const std::string& cause);
 
@@ -77,10 +78,11 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   bool ended_ = false;
   Duration writes_at_ = forever;
   Duration ticks_at_ = forever;
-  Alarm alarm_{thread_.io, [this] { thread_.stir(*this); }};
-  BadRadio radio_;
+  IoThread::Work next_work_ = IoThread::Work::writing;  // When the alarm rings.
+  Alarm alarm_{thread_.io, [this] { thread_.stir(*this, next_work_); }};
   DelayLine leaving_;
   DelayLine arriving_;
+  BadRadio radio_;
   // And then what each tick needs.
   Instant heard_at_ = steady_now();
   Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.

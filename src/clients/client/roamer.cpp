@@ -122,9 +122,7 @@ class RawRoamer::Journey : public Dense {
     for (const Stay& stay : stays_) {
       if (!stay.seat || stay.watch == nullptr) continue;
       has_more |= stay.seat->fetch_ahead(depth - 2);
-      if (depth < 3 || !stay.seat->has_news()) continue;
-      has_more |= depth == 3;
-      fetch_for_command(*stay.watch, depth - 3);
+      if (depth == 3 && stay.seat->has_news()) fetch_for_command(*stay.watch);
     }
     return has_more;
   }
@@ -138,6 +136,8 @@ class RawRoamer::Journey : public Dense {
   static constexpr std::size_t first_command =
       most_pools + 1;  // And the one that lapses once, after the start.
   static constexpr Duration between_tries = std::chrono::milliseconds{100};
+
+  using WatchdogMemory = std::array<const void*, first_command + 2>;  // Each device's timer, and the alarm.
 
   /// One of the watchdog's devices.
   struct Watch {
@@ -237,13 +237,22 @@ class RawRoamer::Journey : public Dense {
     stay.seat->begin({promised_.data(), promised_.size()});
   }
 
-  void fetch_for_command(const Watch& watch, unsigned depth) const {
-    if (depth > 0) {
-      for (std::size_t device = 0; device <= first_command; ++device)
-        watchdog_.vigil_->show_memory(device, [](const auto*... parts) { (prefetch_all(parts), ...); });
-      return;
+  /// Following its pointers at each command would wait for each of them.
+  [[nodiscard]] WatchdogMemory find_watchdog_memory() const {
+    WatchdogMemory found;
+    for (std::size_t device = 0; device <= first_command; ++device) {
+      watchdog_.vigil_->show_memory(device, [&](const auto* /*vigil*/, const void* timer, const void* alarm) {
+        found.at(device) = timer;
+        found.back() = alarm;
+      });
     }
-    prefetch<6>(watchdog_.vigil_.get());
+    return found;
+  }
+
+  void fetch_for_command(const Watch& watch) const {
+    prefetch_all(watchdog_.vigil_.get());
+    for (const void* part : watchdog_memory_) prefetch(part);
+    prefetch<2>(static_cast<const char*>(watchdog_memory_.at(&watch - watches_.data())) + cache_line_bytes);
     prefetch(watch.latest.data());
     client_.hub_->fetch_clock();
   }
@@ -264,8 +273,8 @@ class RawRoamer::Journey : public Dense {
       const auto act = [&](bool fresh) {
         was_fresh = fresh;
         if (!fresh) return;
-        watch.latest.resize(command.payload.size());
-        std::ranges::copy(command.payload, watch.latest.begin());
+        watch.latest.clear();
+        append(watch.latest, command.payload);
         watch.has_lapsed = false;
         watch.counts = true;
         obey_all();
@@ -351,6 +360,7 @@ class RawRoamer::Journey : public Dense {
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
   detail::Lookout watchdog_{choose_crew(), schedules_for(common_.options.schedule),
                             [this](std::size_t device) { lapse(device); }};
+  const WatchdogMemory watchdog_memory_ = find_watchdog_memory();
   std::list<Stay, DenseAllocator<Stay>> stays_;
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};

@@ -14,10 +14,8 @@ struct CommandHead {
 
 template <class Head>
 void put_record(DenseBytes& queue, const Head& head, ByteView payload) {
-  const std::size_t at = queue.size();
-  queue.resize(at + sizeof head + payload.size());
-  std::memcpy(&queue[at], &head, sizeof head);
-  std::ranges::copy(payload, queue.data() + at + sizeof head);
+  append(queue, {reinterpret_cast<const std::uint8_t*>(&head), sizeof head});
+  append(queue, payload);
 }
 
 }  // namespace

@@ -10,11 +10,11 @@ class ClientTask::Running final : public client::IoThread::Member, public Dense 
       : thread_(thread), step_(std::move(step)), fetch_ahead_(std::move(fetch_ahead)) {}
 
   void start() {
-    if (step_) alarm_.emplace(thread_.io, [this] { thread_.stir(*this); }).set({});
+    if (step_) alarm_.emplace(thread_.io, [this] { thread_.stir(*this, Work::stepping); }).set({});
   }
 
   void wake() {
-    if (alarm_) thread_.stir(*this);
+    if (alarm_) thread_.stir(*this, Work::answering);
   }
 
   void stop() {
@@ -25,6 +25,8 @@ class ClientTask::Running final : public client::IoThread::Member, public Dense 
   }
 
  private:
+  using Work = client::IoThread::Work;
+
   [[nodiscard]] bool fetch_ahead(unsigned depth, Duration /*now*/) const override {
     if (depth > 0) return fetch_ahead_ && fetch_ahead_(depth - 1);
     prefetch_all(this);

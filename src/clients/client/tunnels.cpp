@@ -68,7 +68,8 @@ NodeTunnel& Tunnels::to(NodeId node) {
     if (failures > 0) wait = jittered(first_backoff * (1U << std::min(failures - 1, most_doublings)));
   }
   leaders_first_.on_dial(steady_now());
-  tunnel = std::allocate_shared<NodeTunnel>(DenseAllocator<NodeTunnel>{}, thread_, topology_, std::move(address), radio_);
+  tunnel = std::allocate_shared<NodeTunnel>(DenseAllocator<NodeTunnel>{}, thread_, topology_,
+                                            std::move(address), radio_);
   dial_at = instant_in(wait);
   rank = {true, none};
   return *tunnel;

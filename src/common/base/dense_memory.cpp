@@ -41,7 +41,7 @@ struct DensePool {
   void add_slab() {
     const bool is_huge = unused != nullptr;
     const std::size_t bytes = is_huge ? huge_page_bytes : first_slab_bytes;
-    unused = static_cast<char*>(::operator new(bytes, std::align_val_t{is_huge ? bytes : cache_line_bytes}));
+    unused = static_cast<char*>(::operator new (bytes, std::align_val_t{is_huge ? bytes : cache_line_bytes}));
     unused_bytes = bytes;
     if (is_huge) ::madvise(unused, bytes, MADV_HUGEPAGE);
   }
@@ -50,12 +50,13 @@ struct DensePool {
 constinit DensePool dense_pool;  // NOLINT(*-non-const-global-variables): one for the process, like the heap.
 
 // Another thread may have been in the middle of a change, so a child of `fork` begins afresh.
-const int dense_pool_survives_forks = ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool); });
+const int dense_pool_survives_forks =
+    ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool); });
 
 }  // namespace
 
 void* take_dense(std::size_t bytes) {
-  if (bytes >= largest_dense_block) return ::operator new(bytes, std::align_val_t{cache_line_bytes});
+  if (bytes >= largest_dense_block) return ::operator new (bytes, std::align_val_t{cache_line_bytes});
   const std::size_t lines = lines_for(bytes);
   const std::scoped_lock lock(dense_pool.mutex);
   void*& spare = dense_pool.given_back.at(lines);
@@ -67,7 +68,7 @@ void* take_dense(std::size_t bytes) {
 }
 
 void give_back_dense(void* block, std::size_t bytes) noexcept {
-  if (bytes >= largest_dense_block) return ::operator delete(block, std::align_val_t{cache_line_bytes});
+  if (bytes >= largest_dense_block) return ::operator delete (block, std::align_val_t{cache_line_bytes});
   const std::scoped_lock lock(dense_pool.mutex);
   *static_cast<void**>(block) = std::exchange(dense_pool.given_back.at(lines_for(bytes)), block);
 }

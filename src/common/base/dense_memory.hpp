@@ -4,9 +4,7 @@
 // serves a hundred vehicles then waits for the page tables at each. Memory from here holds only such objects,
 // side by side and on huge pages. journal/dense-vehicles.md has the figures.
 
-#include <boost/core/noinit_adaptor.hpp>
-#include <cstdint>
-#include <vector>
+#include "tagwarden/bytes.hpp"
 
 namespace tw {
 
@@ -37,5 +35,11 @@ struct DenseAllocator {
 
 /// As Bytes.
 using DenseBytes = std::vector<std::uint8_t, boost::noinit_adaptor<DenseAllocator<std::uint8_t>>>;
+
+inline void append(DenseBytes& bytes, ByteView more) {
+  if (more.empty()) return;
+  bytes.resize(bytes.size() + more.size());
+  std::memcpy(&bytes[bytes.size() - more.size()], more.data(), more.size());
+}
 
 }  // namespace tw

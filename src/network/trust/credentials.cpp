@@ -113,10 +113,12 @@ std::optional<Credentials::Stamps> Credentials::stamp_files() const {
   auto* stamp = stamps.begin();
   for (const fs::path* file : {&identity_, &trusted_file_}) {
     struct statx about {};
-    if (::statx(AT_FDCWD, storage::present_path(*file).c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &about) != 0 ||
+    if (::statx(AT_FDCWD, storage::present_path(*file).c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS,
+                &about) != 0 ||
         std::abs(std::time(nullptr) - about.stx_ctime.tv_sec) < seconds_to_settle)
       return std::nullopt;
-    *stamp++ = {about.stx_ino, about.stx_size, static_cast<std::uint64_t>(about.stx_ctime.tv_sec), about.stx_ctime.tv_nsec};
+    *stamp++ = {about.stx_ino, about.stx_size, static_cast<std::uint64_t>(about.stx_ctime.tv_sec),
+                about.stx_ctime.tv_nsec};
   }
   return stamps;
 }
@@ -174,9 +176,7 @@ Bytes open_operators_file(const Credentials* credentials, ByteView file) {
   return std::move(opened.body);
 }
 
-std::string Credentials::read_trusted() const {
-  return read_pem(trusted_file_, Secrecy::open);
-}
+std::string Credentials::read_trusted() const { return read_pem(trusted_file_, Secrecy::open); }
 
 bool Credentials::load(std::string own, std::string trusted) {
   if (context_ && own == own_ && trusted == trusted_) return false;

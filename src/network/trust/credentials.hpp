@@ -72,9 +72,9 @@ class Credentials {
   Holder holder_;
   std::string own_;  // The two files, as last loaded.
   std::string trusted_;
-  std::optional<Stamps> loaded_;  // From just before both were last found sound.
+  std::optional<Stamps> loaded_;                // From just before both were last found sound.
   std::atomic<std::int64_t> first_expiry_ = 0;  // No peer's certificate ends before this second of the epoch.
-  std::atomic<std::uint64_t> renewals_ = 0;  // How often the identity has changed.
+  std::atomic<std::uint64_t> renewals_ = 0;     // How often the identity has changed.
   mutable std::mutex mutex_;
   Context context_;
   std::map<std::string, std::weak_ptr<Peer>> peers_;  // By fingerprint.
