@@ -270,18 +270,28 @@ class DriverTest(unittest.TestCase):
             self.assertLess(next_commands[0], min(pictured[-1], commands[-1]))
 
     def test_a_vehicle_in_a_dead_spot_is_owed_its_decisions_and_bills_exactly(self) -> None:
-        report = self.run_until(lambda: '"number":5,' in self.printed(), *SMALL_FIELD,
-                                "--fault", "at=3s,vehicle=7,cut=300ms")
+        def late_readings() -> list[tuple[str, int]]:
+            own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
+            return [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")
+                    if line["sender"] in own]
+
+        def progress() -> Iterator[bool]:
+            for number in itertools.count(5, 3):
+                while f'"number":{number},' not in self.printed():
+                    yield False
+                yield bool(late_readings())
+
+        # On a slow host it may have no seat yet, or its zone may be too far behind to time it out.
+        spots = [f"--fault=at={at}s,vehicle=7,cut=300ms" for at in range(3, 120, 3)]
+        report = self.run_until(progress().__next__, *SMALL_FIELD, *spots)
         avoid = report["budgets"]["avoid"]
-        self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
         lapses = report["vehicles"]["lapses"]
         self.assertEqual(sum(lapse["missed"] for lapse in lapses), avoid["owed"] - avoid["on_time"])
-        self.assertTrue(any(lapse["from_ns"] < 3.15e9 < lapse["until_ns"] for lapse in lapses), lapses)
+        self.assertTrue(any(lapse["from_ns"] < 3.15e9 < lapse["until_ns"] and lapse["missed"] >= 25
+                            for lapse in lapses), lapses)
         self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
         self.assertEqual(report["verify"]["violations"], 0)
-        own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
-        late = [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")
-                if line["sender"] in own]
+        late = late_readings()
         self.assertTrue(late)
         self.assertEqual(len(late), len(set(late)))
 
