@@ -11,7 +11,7 @@ namespace tw {
 
 using client::HeldSeat;
 
-class RawRoamer::Journey {
+class RawRoamer::Journey : public Dense {
  public:
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
@@ -122,9 +122,7 @@ class RawRoamer::Journey {
     for (const Stay& stay : stays_) {
       if (!stay.seat || stay.watch == nullptr) continue;
       has_more |= stay.seat->fetch_ahead(depth - 2);
-      if (depth < 3 || !stay.seat->has_news()) continue;
-      has_more |= depth == 3;
-      fetch_for_command(*stay.watch, depth - 3);
+      if (depth == 3 && stay.seat->has_news()) fetch_for_command(*stay.watch);
     }
     return has_more;
   }
@@ -139,12 +137,14 @@ class RawRoamer::Journey {
       most_pools + 1;  // And the one that lapses once, after the start.
   static constexpr Duration between_tries = std::chrono::milliseconds{100};
 
+  using WatchdogMemory = std::array<const void*, first_command + 2>;  // Each device's timer, and the alarm.
+
   /// One of the watchdog's devices.
   struct Watch {
     bool is_taken = false;
     std::atomic<bool> counts = false;
     std::atomic<bool> has_lapsed = false;
-    Bytes latest;
+    DenseBytes latest;
 
     [[nodiscard]] bool is_counting() const { return counts; }
   };
@@ -237,13 +237,22 @@ class RawRoamer::Journey {
     stay.seat->begin({promised_.data(), promised_.size()});
   }
 
-  void fetch_for_command(const Watch& watch, unsigned depth) const {
-    if (depth > 0) {
-      for (std::size_t device = 0; device <= first_command; ++device)
-        watchdog_.vigil_->show_memory(device, [](const auto*... parts) { (prefetch_all(parts), ...); });
-      return;
+  /// Following its pointers at each command would wait for each of them.
+  [[nodiscard]] WatchdogMemory find_watchdog_memory() const {
+    WatchdogMemory found;
+    for (std::size_t device = 0; device <= first_command; ++device) {
+      watchdog_.vigil_->show_memory(device, [&](const auto* /*vigil*/, const void* timer, const void* alarm) {
+        found.at(device) = timer;
+        found.back() = alarm;
+      });
     }
-    prefetch<6>(watchdog_.vigil_.get());
+    return found;
+  }
+
+  void fetch_for_command(const Watch& watch) const {
+    prefetch_all(watchdog_.vigil_.get());
+    for (const void* part : watchdog_memory_) prefetch(part);
+    prefetch<2>(static_cast<const char*>(watchdog_memory_.at(&watch - watches_.data())) + cache_line_bytes);
     prefetch(watch.latest.data());
     client_.hub_->fetch_clock();
   }
@@ -253,24 +262,29 @@ class RawRoamer::Journey {
       const std::size_t device = stay.watch - watches_.data();
       // Waiting here would hold up the other vehicles of this thread.
       if (watchdog_.must_wait(device)) return stay.seat->remind_soon();
-      const Received* command = nullptr;
-      attempt(stay, [&] { command = stay.seat->next_command(); });
-      if (command == nullptr) return;
+      // The last vehicle's room is still in the cache. It is borrowed, since `obey_` may poll another.
+      thread_local Bytes room;
+      Received command{.payload = std::move(room)};
+      bool has_one = false;
+      attempt(stay, [&] { has_one = stay.seat->next_command(command); });
+      if (!has_one) return;
       Watch& watch = *stay.watch;
       bool was_fresh = false;
       const auto act = [&](bool fresh) {
         was_fresh = fresh;
         if (!fresh) return;
-        watch.latest = command->payload;
+        watch.latest.clear();
+        append(watch.latest, command.payload);
         watch.has_lapsed = false;
         watch.counts = true;
         obey_all();
       };
-      const Age age = client_.age(command->tag);
-      watchdog_.supervise(command->tag, age, act, device);
-      if (stay.seat) stay.seat->count_command(age, was_fresh);
+      const Age age = client_.age(command.tag);
+      watchdog_.supervise(command.tag, age, act, device);
+      if (stay.seat) stay.seat->count_command(command.tag, age, was_fresh);
       if (common_.options.on_command && stay.counts())
-        common_.options.on_command(stay.pool, *command, was_fresh);
+        common_.options.on_command(stay.pool, command, was_fresh);
+      room = std::move(command.payload);
     }
   }
 
@@ -346,7 +360,8 @@ class RawRoamer::Journey {
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
   detail::Lookout watchdog_{choose_crew(), schedules_for(common_.options.schedule),
                             [this](std::size_t device) { lapse(device); }};
-  std::list<Stay> stays_;
+  const WatchdogMemory watchdog_memory_ = find_watchdog_memory();
+  std::list<Stay, DenseAllocator<Stay>> stays_;
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};
 };
@@ -376,10 +391,7 @@ void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
 void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
-bool RawRoamer::fetch_ahead(unsigned depth) const {
-  if (depth == 0) prefetch(encoded_.data());
-  return journey_->fetch_ahead(depth);
-}
+bool RawRoamer::fetch_ahead(unsigned depth) const { return journey_->fetch_ahead(depth); }
 bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }
 void RawRoamer::poll() { journey_->poll(); }
 
