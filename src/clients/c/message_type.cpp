@@ -6,10 +6,28 @@
 namespace tw::c {
 namespace {
 
-void check_room(const Bytes& out, std::size_t count, std::size_t each) {
-  if (count > max_payload_bytes || out.size() + count * each > max_payload_bytes)
-    throw BadArgument("the message is larger than {} bytes", max_payload_bytes);
-}
+/// Fills a buffer from its start, and resizes it only when it is too small.
+class Output {
+ public:
+  explicit Output(Bytes& bytes) : bytes_(bytes) {}
+
+  void require_room(std::size_t count, std::size_t each) const {
+    if (count > max_payload_bytes || used_ + count * each > max_payload_bytes) [[unlikely]]
+      throw BadArgument("the message is larger than {} bytes", max_payload_bytes);
+  }
+  std::uint8_t* take(std::size_t count, std::size_t each) {
+    require_room(count, each);
+    const std::size_t start = std::exchange(used_, used_ + count * each);
+    if (used_ > bytes_.size()) [[unlikely]]
+      bytes_.resize(used_);
+    return bytes_.data() + start;
+  }
+  void finish() { bytes_.resize(used_); }
+
+ private:
+  Bytes& bytes_;
+  std::size_t used_ = 0;
+};
 
 /// Most runs are one number, which is quicker to copy than to call `memcpy` for.
 void copy_run(std::uint8_t* to, const std::uint8_t* from, std::size_t size) {
@@ -24,17 +42,18 @@ void copy_run(std::uint8_t* to, const std::uint8_t* from, std::size_t size) {
   }
 }
 
-void encode_value(Bytes& out, const Shape& shape, const std::uint8_t* value);
+void encode_value(Output& out, const Shape& shape, const std::uint8_t* value);
 
 // NOLINTNEXTLINE(misc-no-recursion)
-void encode_items(Bytes& out, const Shape& item, const std::uint8_t* items, std::size_t count) {
-  check_room(out, count, item.least_encoded);
-  if (item.is_flat()) return append(out, {items, count * item.size});
+void encode_items(Output& out, const Shape& item, const std::uint8_t* items, std::size_t count) {
   if (item.runs.empty()) {
+    out.require_room(count, item.least_encoded);
     for (; count > 0; --count, items += item.size) encode_value(out, item, items);
     return;
   }
-  for (std::uint8_t* to = grow(out, count * item.least_encoded); count > 0; --count, items += item.size) {
+  std::uint8_t* to = out.take(count, item.least_encoded);
+  if (item.is_flat() && count > 0) return copy_run(to, items, count * item.size);
+  for (; count > 0; --count, items += item.size) {
     for (const Shape::Run& run : item.runs) {
       copy_run(to, items + run.offset, run.size);
       if (run.is_boolean) std::transform(to, to + run.size, to, [](std::uint8_t byte) { return byte != 0; });
@@ -43,7 +62,7 @@ void encode_items(Bytes& out, const Shape& item, const std::uint8_t* items, std:
   }
 }
 
-void encode_value(Bytes& out, const Shape& shape, const std::uint8_t* value) {  // NOLINT(misc-no-recursion)
+void encode_value(Output& out, const Shape& shape, const std::uint8_t* value) {  // NOLINT(misc-no-recursion)
   if (!shape.runs.empty()) {
     encode_items(out, shape, value, 1);
   } else if (shape.kind == Schema::Kind::record) {
@@ -51,17 +70,17 @@ void encode_value(Bytes& out, const Shape& shape, const std::uint8_t* value) {  
   } else if (shape.kind == Schema::Kind::array) {
     encode_items(out, shape.parts[0], value, shape.count);
   } else if (shape.kind == Schema::Kind::optional) {
-    encode(out, *value != 0);
+    *out.take(1, 1) = *value != 0 ? 1 : 0;
     if (*value != 0) encode_value(out, shape.parts[0], value + shape.parts[0].offset);
   } else {
     Items items;
     std::memcpy(&items, value, sizeof items);
     if (items.data == nullptr && items.count > 0)
       throw BadArgument("the message has a string or list \"{}\" of {} at NULL", shape.field, items.count);
-    check_room(out, items.count, 1);
-    encode(out, static_cast<std::uint32_t>(items.count));
+    const auto count = static_cast<std::uint32_t>(items.count);
+    std::memcpy(out.take(1, sizeof count), &count, sizeof count);
     const auto* const data = static_cast<const std::uint8_t*>(items.data);
-    shape.parts.empty() ? append(out, {data, items.count})
+    shape.parts.empty() ? void(std::copy_n(data, items.count, out.take(items.count, 1)))
                         : encode_items(out, shape.parts[0], data, items.count);
   }
 }
@@ -158,9 +177,9 @@ void MessageType::check(const void* value, std::size_t size) const {
 
 void MessageType::encode(Bytes& out, const void* value, std::size_t size) const {
   check(value, size);
-  out.clear();
-  encode_value(out, shape_, static_cast<const std::uint8_t*>(value));
-  check_room(out, 0, 0);
+  Output output{out};
+  encode_value(output, shape_, static_cast<const std::uint8_t*>(value));
+  output.finish();
 }
 
 const void* MessageType::decode(ByteView in, MessageMemory& memory) const {
