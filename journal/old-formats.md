@@ -49,7 +49,16 @@ A tester then showed two narrower cases, which the archive now has too.
 - **A pinned sink's node missed a start** (4). No other copy can bind that sink, and its log has nothing of the absence. No rule on one folder can work, and a refusal would have met every upgrade with a rebuilt module. So before it takes over, the node asks the nearest nodes for their first modules. One that its folder has never held came by a later start.
 - **A change straight from the stopped folders** gave the backlog the applied module (8). Its replay now gets the modules of each folder's last start, so the translator's rule decides there too.
 
-**What is left, by reading.** Exports and backups that 0.4.0 wrote do not say what a node was started with, so a sink's backlog in them gets the applied module unless a federate's module has that sink. And a pinned sink whose node missed an `apply` and then a start as well takes the applied module when its shard hears of it.
+Two more cases were suspected by reading: a backup or export of 0.4.0 after an `apply` and a later start, and a pinned sink whose node missed both. With the programs of 0.4.0, each billed 12. The reading had overlooked that such a file does not hold a module that has only sinks.
+
+But that is a hole of its own, which showed once the same script gave the next release to the restore. A sink that nothing named took the file's module for its backlog, beside the old ledger's output:
+
+| From 0.4.0, with the next release's files | Billed | Now |
+|---|---|---|
+| A `change` from folders that never had an `apply` | 48, or 16 after a start | 12. The folders have the module, and the sink is bound to it whether or not there was an `apply`. |
+| A backup, or exports | 24, or 16 after a start | Refused, unless the sink is named in `--apply-to-backlog`. |
+
+Version 0.4.0 billed 16 in the second row too, and files of format 6 were right. Refusing every sink that nothing names would have met each restore of an old backup, even with its own files. So the file's module is taken for the earlier one unless a federate before the sink has other code. If only the sink's module is new, nothing in such a file can show that.
 
 ## Changes and backups
 

@@ -74,6 +74,21 @@ Three cases of `python.backlog` once waited in vain for `up` to end, under a loa
 - A sink with a gap, real power cuts and separate machines.
 - A restarted roamer's seat counts for up to 100 ms before its readings are taken, and those are not counted as dropped. The check allows that, since the manual says that a new seat promises silence.
 
-## A failure that is not traced
+## Two failures by chance
 
-`outside.promises_hold_under_faults` failed once at 55b4e04f, beside a build on 24 cores, though it is meant for a quiet host. A sink was given eight commands marked `stale` whose lag did not explain it; the five that were printed lagged by 53 to 93 ms. No other promise was broken, and the error is on the safe side. The same test passed four times that day. The run's folder was in memory and is lost, and the test was not run again.
+Each was a promise that the checker had made stricter than the manual.
+
+**`outside.roamers_on_bad_radios` failed in 2 of about 55 runs on a crowded host**, both times with a gap in one vehicle's commands. The vehicle had been out of touch when an `apply --stop` took effect. A seat then goes on with the first command after the change, on purpose, since the earlier ones are stale. The manual still described the subscription that roamers once used, which failed and told `on_trouble`.
+
+| Option | Why not |
+|---|---|
+| Fetch the commands from the ended generation | Nothing there checks a tenure, so it needs a new request and its permit, for commands that nobody may obey. |
+| Tell `on_trouble` | A seat's frames do not say that the stop was reached, so it would have to cry wolf at every change. |
+| Excuse any gap near a change, by the clock | It would miss a lost first command of the new generation. |
+| **Allow a gap only if the next command is the first after a change** | Chosen. Each change adds a seat, and the office notes the count at every step, so no clock is needed. |
+
+The next 52 runs passed, and three of the first 33 had such a gap.
+
+**`outside.promises_hold_under_faults` failed once**, with eight commands that were `stale` at lags of 53 to 93 ms, under a deadline of at least 100. The record was lost. The only code that marks such a command is that for an [age which is not known](../docs/internals/clocks.md#clocks-and-a-sinks-lag), and on one host that needs a node which has yet to hear a peer since it started. The check now allows it from a start until `status` has twice found every node up and every shard current. This is by reading: it did not come again in about 30 runs, nor in some 250 kills that were aimed at it.
+
+A failed check now ends with its causes, in lines that a summary of the tests keeps.

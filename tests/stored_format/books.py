@@ -49,7 +49,7 @@ class Printer(tw.Sink):
         with open("printed.txt", "a") as file:
             print(move.value * {}, file=file)
 """
-CASES = ("started-after-apply", "missed-apply", "missed-start", "pinned-missed-start")
+CASES = ("started-after-apply", "missed-apply", "missed-start", "pinned-missed-start", "first-release")
 
 
 class Books(Harbour):
@@ -114,6 +114,8 @@ class Writer(Books):
         (self.folder / "jammed").touch()
         self.move()
         time.sleep(1)
+        if case == "first-release":
+            self.ask("backup", "books.backup")
         subprocess.run([TAGWARDEN, "stop", "--timeout=4s", "--cluster", self.cluster], env={})
 
     def write(self, kept):

@@ -53,6 +53,29 @@ class BooksTest(Books):
         self.move()
         self.assert_bills_12(2)
 
+    def test_a_change_comes_straight_from_folders_that_never_had_an_apply(self):
+        self.unpack("first-release")
+        self.write_release(4)
+        self.ask("change", "federation.toml", "--data", self.data)
+        self.run_nodes()
+        self.move()
+        self.assert_bills_12(2)
+
+    def test_a_backup_that_lacks_the_sinks_module_is_restored_only_with_its_own_release(self):
+        self.unpack("first-release")
+        self.data = self.folder / "restored"
+        self.write_cluster(3, web=False)
+        restore = ("restore", "books.backup", "federation.toml", "--out=pack")
+        self.write_release(4)
+        self.assertIn("--apply-to-backlog 'printer'", self.ask(*restore, code=2).stdout)
+        self.write_release(1)
+        self.ask(*restore)
+        for node in range(3):
+            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}", "--data", self.data)
+        self.run_nodes()
+        self.move()
+        self.assert_bills_12(2)
+
     def test_a_node_has_lost_the_applied_module(self):
         self.unpack("missed-apply")
         copies = [each for each in self.data.glob("*/code/*/*.py") if "value * 2" in each.read_text()]

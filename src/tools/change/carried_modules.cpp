@@ -109,12 +109,9 @@ StartedCode::StartedCode(const folder::FolderView& folder, CodeStore& all) : all
 }
 
 void StartedCode::bind_sinks(const ShardSpec& shard, SavedShard& copy) const {
-  if (!copy.tables.settings.shared) return;
   for (history::Snapshot& sink : copy.federates) {
     const abi::TypeInfo& type = shard.types[shard.federates.at(sink.federate).type];
-    if (type.kind == abi::Kind::sink &&
-        module_of(copy.tables.settings.shared->modules, type.name) != unknown_code)
-      bind_unbound(sink, first(type.name));
+    if (type.kind == abi::Kind::sink) bind_unbound(sink, first(type.name));
   }
 }
 

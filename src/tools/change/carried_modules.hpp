@@ -26,7 +26,7 @@ class StartedCode final : public CodeStore {
   [[nodiscard]] CodeId first(std::string_view type) const override;
   Found find(CodeId module) override { return all_.find(module); }
 
-  /// Gives the first module to each sink for which the replay has passed over the applied one.
+  /// Gives the first module to each sink that the replay has not given an applied one.
   void bind_sinks(const ShardSpec& shard, SavedShard& copy) const;
 
  private:

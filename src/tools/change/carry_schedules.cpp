@@ -327,15 +327,31 @@ class EarlierWork {
     return {module_of(modules_.after, after_.type(is).name)};
   }
 
+  /// Before format 6 no log named the module of a sink. A file with other code for its senders is of another
+  /// release.
+  [[nodiscard]] bool may_have_run_the_files_module(FederateId is) const {
+    return after_.type(is).kind == abi::Kind::sink &&
+           !(follows_other_code_[is] && order::has_schedule(after_.shard(is), after_.federate(is)));
+  }
+
+  [[nodiscard]] std::vector<FederateId> find_federates_with_other_code() const {
+    std::vector<FederateId> found;
+    for (FederateId is = 0; is < after_.size(); ++is) {
+      if (after_.type(is).kind != abi::Kind::federate || crossing_.lineage.predecessor(is) == none) continue;
+      const CodeId had = saved(is).schedule.last().module;
+      if (had != unknown_code && had != wanted(is).module) found.push_back(is);
+    }
+    return found;
+  }
+
   /// Its schedule, with the params put as the new plan has them.
   [[nodiscard]] history::Schedule earlier(FederateId is) const {
     const Placement place = before_.plan().placements[crossing_.lineage.predecessor(is)];
     const Bytes& stored = crossing_.stored.shards[place.shard].federates[place.federate].params;
     history::Schedule schedule{wanted(is)};
     for (history::Rebind& span : saved(is).schedule.as_rebinds(0)) {
-      // Before format 6 no log named the module of a sink.
-      const bool is_unnamed = span.binding.module == unknown_code && after_.type(is).kind == abi::Kind::sink;
-      span.binding = history::Binding::of(is_unnamed ? wanted(is).module : span.binding.module,
+      const bool is_the_files = span.binding.module == unknown_code && may_have_run_the_files_module(is);
+      span.binding = history::Binding::of(is_the_files ? wanted(is).module : span.binding.module,
                                           span.binding.params_or(stored), after_.federate(is).params);
       schedule.apply(span);
     }
@@ -484,6 +500,7 @@ class EarlierWork {
   const std::set<std::string>& named_;
   std::vector<FederateId> late_ports_;
   std::vector<const FederateSpec*> complete_readers_ = find_complete_readers(after_.plan());
+  std::vector<bool> follows_other_code_ = after_.descendants(find_federates_with_other_code());
   std::vector<bool> has_backlog_ = find_backlogs(crossing_);
   std::vector<bool> is_seen_ = after_.descendants(late_ports_);  // Late work, by a `complete` federate.
   std::vector<bool> is_reached_;                                 // By either kind of work.
