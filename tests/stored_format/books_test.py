@@ -71,7 +71,8 @@ class BooksTest(Books):
         self.write_release(1)
         self.ask(*restore)
         for node in range(3):
-            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}", "--data", self.data)
+            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}",
+                           "--data", self.data)
         self.run_nodes()
         self.move()
         self.assert_bills_12(2)
