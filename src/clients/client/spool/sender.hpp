@@ -75,7 +75,7 @@ class SpoolSender {
   void leave_out_unknown_fields(const Schema& of_port, SpoolFile::Message& message);
   bool set_aside_faulty(const Shift& shift, SpoolFile::Due& due);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
-  void send_silence(Shift& shift, Time now);
+  void send_silence(Shift& shift, Time now, bool is_routine);
   void sign_off(Sign why);
   void prune();
   void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);
