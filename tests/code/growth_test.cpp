@@ -200,6 +200,61 @@ TEST_F(Growth, AChangeKeepsThePlacesOfFieldsThatWereRolledBack) {
   EXPECT_THAT(apply("3", "3", {}, 2), HasSubstr("field 2 was weight_kg"));
 }
 
+TEST_F(Growth, AnotherEditNamesWhomItLocksOutAndFleetThenSaysWhy) {
+  write_cluster(1);
+  put("1", "1");
+  write("books.toml", R"(
+module = ["clerk.so"]
+ingress.moves = {}
+federate.clerk.type = "Clerk"
+ingress.seat = { count = 3 }
+federate.guard = { type = "Clerk", count = 3 }
+pool.near.federates = ["seat", "guard"]
+connect = [{ from = "moves", to = "clerk" }, { from = "seat", to = "guard" }]
+)");
+  ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+  nodes_.resize(1);
+  run_all();
+  const Mover<ShortMove> gate{connect()};
+  gate.send({1});
+  const auto reader = connect().subscribe<ShortMove>({.ports = {"clerk.passed"}});
+  const auto driving = connect().publisher();
+  driving->take_seat("near", "AGV-1");
+  const SpoolOptions parked{.file = folder_ / "spool", .port = "seat", .pool = "near", .holder = "AGV-2"};
+  {
+    Spool<ShortMove> spool{parked, connector()};
+    spool.publish({2});
+    spool.sign_off();
+    spool.flush(long_enough);
+  }
+
+  EXPECT_THAT(apply("4", "1", {}, 2), HasSubstr("not live"));
+  const std::string refusal = apply("4", "1", {"--stop"}, 2);
+  for (const char* line : {"moves gets another type, which locks out moves (connected)",
+                           "clerk.passed gets another type, which locks out a subscriber (connected)",
+                           "seat gets another type, which locks out AGV-1 (connected); AGV-2 (parked)"})
+    EXPECT_THAT(refusal, HasSubstr(line));
+  gate.send({3});
+  EXPECT_THAT(apply("4", "1", {"--stop", "--lock-out"}), HasSubstr("AGV-2 (parked)"));
+
+  Spool<ShortMove> next_shift{parked, connector()};
+  next_shift.publish({4});
+  expect_throw<ClientError>([&] { gate.send({5}); }, "another type");
+  std::map<std::string, std::string> refused;
+  await("both refusals", [&] {
+    const json fleet = output_of({"fleet", "--json", "--timeout=90s"}).at(0);
+    for (const json& vehicle : fleet.at("vehicles")) {
+      if (vehicle.at("state") == "refused") refused[vehicle.at("name")] = vehicle.at("refusal");
+    }
+    return refused.size() >= 2;
+  });
+  EXPECT_THAT(refused,
+              testing::ElementsAre(testing::Pair("AGV-2", HasSubstr("differ at the field \"weight_kg\"")),
+                                   testing::Pair("moves", HasSubstr("has other fields"))));
+  apply("2", "1", {"--stop", "--lock-out"});
+  next_shift.flush(long_enough);
+}
+
 TEST_F(Growth, ASpoolOutlivesItsProgramsVersionsAndWaitsForAFieldThatThePortLacks) {
   run(3);
   const Connect unplugged = []() -> Client { throw Unavailable("no radio"); };

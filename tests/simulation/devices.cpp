@@ -71,6 +71,7 @@ class AttachedType final : public abi::Type {
       : inner_(inner), id_(id), devices_(devices), module_(module) {
     info_.python = planned.python;
     info_.params = planned.params;
+    info_.inputs = version_in(module, planned).inputs;
   }
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
@@ -90,6 +91,12 @@ class AttachedType final : public abi::Type {
 }  // namespace
 
 std::uint64_t fingerprint(ByteView payload) { return XXH3_64bits(payload.data(), payload.size()); }
+
+abi::TypeInfo version_in(CodeId module, abi::TypeInfo planned) {
+  const CodeId later = module - sim::first_module;
+  for (abi::PortInfo& input : planned.inputs) input.schema = message_with(later % 3 == 0 ? 0 : later);
+  return planned;
+}
 
 abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId module) {
   abi::Catalog catalog;

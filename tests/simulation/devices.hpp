@@ -59,6 +59,9 @@ struct Devices {
 
 std::uint64_t fingerprint(ByteView payload);
 
+/// As that module has it. Every third has no later fields in its inputs.
+abi::TypeInfo version_in(CodeId module, abi::TypeInfo planned);
+
 /// The scenario's types, joined to `devices`, which outlives them.
 abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId module = sim::first_module);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "simulation/scenario.hpp"
 #include "tagwarden/describe.hpp"
 #include "tagwarden/presence.hpp"
 
@@ -15,9 +16,7 @@ std::uint16_t outputs_of(const Federation& federation, FederateId id) {
 FederateId add_port(Federation& federation, random_federation::Dice& dice) {
   const auto id = static_cast<FederateId>(federation.federates.size());
   abi::TypeInfo& type = federation.types.emplace_back(abi::TypeInfo{
-      .name = fmt::format("Type{}", id),
-      .kind = abi::Kind::ingress,
-      .outputs = {{"out", {.name = "std::string", .nodes = {{.kind = Schema::Kind::string}}}}}});
+      .name = fmt::format("Type{}", id), .kind = abi::Kind::ingress, .outputs = {{"out", message_with(0)}}});
   if (!dice.one_in(3)) type.outputs.push_back({"presence", schema_of<Presence>()});
   federation.federates.push_back({.name = fmt::format("f{}", id),
                                   .bank = id,

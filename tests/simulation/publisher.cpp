@@ -1,6 +1,7 @@
 #include "simulation/publisher.hpp"
 
 #include "protocol/client_frames.hpp"
+#include "simulation/growth.hpp"
 #include "simulation/room_check.hpp"
 
 namespace tw::simulation {
@@ -25,7 +26,7 @@ void Publisher::compose() {
   if (world_.troubled && !world_.dice.one_in(4)) {
     std::string text = fmt::format("{}/{}", session_, items_.size() + 1);
     if (world_.scenario.bulky && world_.dice.one_in(4)) text.resize(70'000);
-    item.payload = to_bytes(text);
+    item.payload = compose_message(world_, world_.shards()[shard()], port_, text);
     last_message_ = items_.size() + 1;
   }
   if (spec_.ingress.client_tags) {
@@ -109,6 +110,10 @@ void Publisher::on_reply(const protocol::Reply& reply) {
     const auto& refused = std::get<protocol::Refused>(reply);
     if (!refused.temporary)
       world_.outcome.fail("P2 clients", "session {} was refused: {}", session_, refused.reason);
+    if (refused.reason.ends_with("gained a field")) {
+      world_.count("growth: messages put off");
+      return rest(50ms);
+    }
     world_.count("clients: refusals for lack of room");
     note_refusal();
     rest(50ms);

@@ -4,6 +4,7 @@
 #include "apply/mending.hpp"
 #include "order/binding.hpp"
 #include "simulation/allowances.hpp"
+#include "simulation/growth.hpp"
 #include "simulation/tampering.hpp"
 
 namespace tw::simulation {
@@ -125,6 +126,7 @@ class Applier final : private Desk, private apply::HarmWatch {
     apply::Coordinator coordinator{stored, *this, 500ms};
     const std::optional<apply::InForce> in_force = coordinator.read_in_force(first);
     if (!in_force) return {.kind = apply::Outcome::Kind::unavailable};
+    fields_ = claim_fields(world_, file, coordinator);
     for (const CodeId module : modules) ship(world_, module);
     return apply::deploy(stored, {stored, *in_force, wanted, code}, coordinator, *this, author_);
   }
@@ -175,7 +177,9 @@ class Applier final : private Desk, private apply::HarmWatch {
     if (meanwhile_) std::erase_if(replies, [&](const auto&) { return world_.dice.one_in(20); });
     for (const auto& [shard, reply] : replies) {
       if (const auto* proposed = std::get_if<protocol::Proposed>(&reply)) proposed_ = proposed->from;
-      if (decision != nullptr && std::holds_alternative<protocol::Decided>(reply)) ++decisions_;
+      if (decision == nullptr || !std::holds_alternative<protocol::Decided>(reply)) continue;
+      ++decisions_;
+      std::ranges::move(std::exchange(fields_, {}), std::back_inserter(world_.claims));
     }
     return replies;
   }
@@ -224,6 +228,7 @@ class Applier final : private Desk, private apply::HarmWatch {
   Duration trial_ = world_.dice.pick({0ms, 20ms, 100ms});
   std::uint32_t moments_left_ = 0;  // Until it dies, if it does.
   int decisions_ = 0;
+  std::vector<TypeFacts> fields_;  // Its first decision claims them.
   Time proposed_{};
 };
 

@@ -7,6 +7,7 @@
 #include "model/pools.hpp"
 #include "order/user_code.hpp"
 #include "protocol/seat_frames.hpp"
+#include "simulation/growth.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -106,7 +107,7 @@ void Rider::compose() {
   for (auto& [port, floor] : floors_) {
     protocol::PublishItem item{.federate = port, .mark = protocol::OfTenure{.tenure = seat_->since.time}};
     if (misbehaves(2)) {
-      item.payload = to_bytes(fmt::format("{}/{}", name_, messages_.size()));
+      item.payload = compose_message(world_, spec(), port, fmt::format("{}/{}", name_, messages_.size()));
       messages_[fingerprint(*item.payload)] = {port, seat_->since};
     }
     if (spec().federates[port].ingress.client_tags) {

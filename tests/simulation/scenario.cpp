@@ -42,8 +42,8 @@ void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
     if (pins && dice.one_in(2)) federate.pin = dice.below(nodes);
     if (own_copies && dice.one_in(2)) federate.copies = 1 + dice.below(3);
     if (deadlines) federate.deadline = 1s;
-    if (type.kind == abi::Kind::ingress)
-      type.outputs[0].schema = {.name = "std::string", .nodes = {{.kind = Schema::Kind::string}}};
+    if (type.kind == abi::Kind::ingress) type.outputs[0].schema = message_with(0);
+    for (abi::PortInfo& input : type.inputs) input.schema = message_with(0);
     if (!type.outputs.empty() && dice.one_in(5))
       federation.subscribers.push_back({.name = fmt::format("reader{}", id), .from = id});
   }
@@ -81,6 +81,14 @@ void pass_some_off_as_python(Scenario& scenario) {
 }
 
 }  // namespace
+
+Schema message_with(std::uint32_t later_fields) {
+  using enum Schema::Kind;
+  Schema schema{"Text", {{record, 1 + later_fields}, {string, 0, "text"}}};
+  for (std::uint32_t field = 0; field < later_fields; ++field)
+    schema.nodes.insert(schema.nodes.end(), {{optional, 0, fmt::format("later{}", field)}, {u16}});
+  return schema;
+}
 
 Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};

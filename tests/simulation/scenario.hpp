@@ -30,6 +30,9 @@ inline constexpr std::uint64_t first_seed_with_spares = 1'000'000'000;
 /// From here on, nodes are added and retired.
 inline constexpr std::uint64_t first_seed_with_node_edits = 2'000'000'000;
 
+/// A text, and that many optional numbers.
+Schema message_with(std::uint32_t later_fields);
+
 Scenario make_scenario(std::uint64_t seed);
 
 /// The federation, its shards and their copies.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/facts.hpp"
 #include "base/text.hpp"
 #include "random_federation/dice.hpp"
 #include "sim/cluster.hpp"
@@ -47,6 +48,7 @@ struct World {
   Outcome outcome;
   ReleaseDiary diary;
   std::map<CodeId, CodeId> fixes;  // For the modules with bugs.
+  std::vector<TypeFacts> claims;   // As far as a client could know.
   bool tampers = false;            // With what `apply` sends.
   std::set<ShardId> swamped;       // By a ring that is slower than the clock. They may never have room.
   bool troubled = true;            // Until the faults end, clients misbehave too.

@@ -8,7 +8,13 @@ namespace tw::client {
 /// enumerator of the program's type, and agree with it on those and on units. Throws ClientError otherwise,
 /// since a place or a name that they lacked could later go to something else.
 protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, protocol::Ports found,
-                                 const Schema& expected, const Facts& declared);
+                                 const Schema& expected, const Facts& declared,
+                                 const std::string& holder = {});
+
+/// Lets `fleet` show why the vehicle with that port, or that `holder` of its pool, is refused, and throws
+/// ClientError.
+[[noreturn]] void refuse_type(Hub& hub, const protocol::PortEntry& port, const std::string& reason,
+                              const std::string& holder = {});
 
 /// The answer of the node that keeps the table of names, if it is within reach.
 std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Question& question);

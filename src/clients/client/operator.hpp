@@ -87,9 +87,11 @@ class Operator {
   struct Posts {
     std::vector<protocol::Post> all;
     std::vector<ShardId> unanswered;
+    std::vector<protocol::Reader> readers{};
   };
 
-  Posts fleet();
+  /// It also asks who reads those channels of those shards.
+  Posts fleet(const std::map<ShardId, std::vector<std::uint32_t>>& channels = {});
 
  private:
   void look_for_copies(Survey& survey, std::vector<NodeId> nodes, const std::vector<ShardId>& shards,

@@ -84,16 +84,19 @@ std::vector<std::string> Operator::readmit(const std::vector<std::string>& patte
   return {names.begin(), names.end()};
 }
 
-Operator::Posts Operator::fleet() {
+Operator::Posts Operator::fleet(const std::map<ShardId, std::vector<std::uint32_t>>& channels) {
   std::map<ShardId, protocol::Request> questions;
   const std::vector<protocol::ShardEntry>& shards = hub_->topology().shards;
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].has_ingress) questions[shard] = protocol::GetFleet{};
   }
+  for (const auto& [shard, read] : channels) questions[shard] = protocol::GetFleet{read};
   Posts posts;
   for (protocol::Fleet& fleet :
-       ask_until_answered<protocol::Fleet>(*this, questions, hub_->options().timeout))
+       ask_until_answered<protocol::Fleet>(*this, questions, hub_->options().timeout)) {
     std::ranges::move(fleet.posts, std::back_inserter(posts.all));
+    std::ranges::move(fleet.readers, std::back_inserter(posts.readers));
+  }
   for (const auto& [shard, question] : questions) posts.unanswered.push_back(shard);
   return posts;
 }

@@ -61,8 +61,8 @@ void PortType::require_alike(const protocol::Ports& later, const protocol::PortE
   if (port.schema >= std::min(later.schemas.size(), later.facts.size()))
     throw ClientError("a node gave a malformed list of ports");
   const auto refusal = [&](const std::string& difference) {
-    return ClientError(
-        fmt::format("{0} has another type ({0}{1}): {2}", port.name, difference, outdated_client));
+    return OtherType(
+        port, fmt::format("{0} has another type ({0}{1}): {2}", port.name, difference, outdated_client));
   };
   const Facts& facts = later.facts[port.schema];
   const std::scoped_lock lock(mutex_);

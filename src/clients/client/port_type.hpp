@@ -4,10 +4,17 @@
 
 #include "base/enumerators.hpp"
 #include "protocol/directory.hpp"
+#include "tagwarden/client_error.hpp"
 
 namespace tw::client {
 
 class Hub;
+
+struct OtherType : ClientError {
+  OtherType(protocol::PortEntry changed, const std::string& reason)
+      : ClientError(reason), port(std::move(changed)) {}
+  protocol::PortEntry port;
+};
 
 /// All that a client may take the bytes of a port's messages to mean. Any thread may use it.
 class PortType {
@@ -30,7 +37,7 @@ class PortType {
   void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
   /// From now on it may use those of the fields.
   void learn_fields(const Facts& facts);
-  /// Throws ClientError unless `port`, which is among those of a later generation, means the same.
+  /// Throws OtherType unless `port`, which is among those of a later generation, means the same.
   void require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const;
 
  private:

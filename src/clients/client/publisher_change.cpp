@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/known_names.hpp"
 #include "client/session_publisher.hpp"
 #include "model/session_homes.hpp"
 
@@ -71,12 +72,17 @@ bool SessionPublisher::cross(Hub& successor) {
     forget_removed_seats(successor);
     found = find_routes(successor);
   }
-  return hub_->run([&] {
+  const auto move = [&] {
     if (std::ranges::count(routes_, false, &Route::is_removed) != std::ssize(found.ports)) return false;
     settle_by(change);
     move_lanes(successor, found);
     return true;
-  });
+  };
+  try {
+    return hub_->run(move);
+  } catch (const OtherType& error) {
+    refuse_type(successor, error.port, error.what());
+  }
 }
 
 protocol::Ports SessionPublisher::find_routes(Hub& successor) const {

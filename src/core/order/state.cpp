@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/growth.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
-#include "base/growth.hpp"
 
 namespace tw::order {
 namespace {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "apply/billing.hpp"
+#include "apply/lockouts.hpp"
 #include "apply/shipping.hpp"
 #include "apply/spares.hpp"
 #include "apply/stopped_change.hpp"
@@ -267,7 +268,9 @@ bool comes_up(const ConnectOptions& connect) {
   return false;
 }
 
-Application apply_with_stop(const ApplyOptions& options, const Plan& stored, const client::Survey& survey) {
+Application apply_with_stop(const ApplyOptions& options, const Plan& stored,
+                            std::span<const TypeFacts> claims, client::Operator& federation,
+                            const client::Survey& survey) {
   Cluster cluster = stored.cluster_as_given().without_retired();
   for (const client::NodeState& node : survey.nodes) {
     const NodeId id = cluster.find(node.entry.name);
@@ -280,6 +283,15 @@ Application apply_with_stop(const ApplyOptions& options, const Plan& stored, con
   apply::StoppedChange change{survey, nodes, after, options.drops};
   Application application{.dry_run = options.dry_run, .review = change.foresee()};
   application.obstacles = application.review->refusals();
+  if (std::vector<std::string> lockouts = apply::find_lockouts(stored, claims, after.plan, federation);
+      options.may_lock_out) {
+    std::ranges::for_each(lockouts, remark);
+  } else if (!lockouts.empty()) {
+    lockouts.emplace_back(
+        "Keep the type, and add only optional fields at its end. Or give --lock-out, and rebuild those "
+        "clients");
+    std::ranges::move(lockouts, std::back_inserter(application.obstacles));
+  }
   if (!application.obstacles.empty() || options.dry_run) return application;
   application.outcome = change.make(
       {.timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()},
@@ -326,7 +338,8 @@ Application apply_file(const ApplyOptions& options) {
     if (edits_nodes)
       return Application{.obstacles = {"Nodes are not added or retired in a stop. Apply the cluster file "
                                        "with the earlier federation file first."}};
-    return apply_with_stop(options, change::with_nodes_in_force(stored, nodes_in_force(coordinator)), survey);
+    return apply_with_stop(options, change::with_nodes_in_force(stored, nodes_in_force(coordinator)),
+                           coordinator.claims(), federation, survey);
   };
   if (fit.fixed_misfits.size() > of_the_federation) {
     fit.fixed_misfits.emplace_back(
@@ -413,6 +426,8 @@ void add_apply(CLI::App& app) {
   command.add_flag("--dry-run", options->dry_run, "Check the file and list what it would change");
   command.add_flag("--stop", options->may_stop,
                    "If an edit is not live, have the nodes stop, change and start again");
+  command.add_flag("--lock-out", options->may_lock_out,
+                   "With --stop: give a port another type, though its clients are then refused");
   add_drop_options(command, options->drops);
   command.add_flag("--json", options->json, "Print the result as JSON");
   command

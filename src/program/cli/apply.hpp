@@ -10,6 +10,7 @@ struct ApplyOptions {
   std::string file;
   change::Drops drops;
   bool may_stop = false;
+  bool may_lock_out = false;
   Duration trial = std::chrono::seconds{2};
   bool dry_run = false;
   bool json = false;

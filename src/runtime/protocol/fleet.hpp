@@ -13,9 +13,10 @@
 namespace tw::protocol {
 
 /// A vehicle counts as the first of these that any of its posts has.
-enum class Attendance : std::uint8_t { forced_off, silent, connected, parked, expired };
+enum class Attendance : std::uint8_t { forced_off, refused, silent, connected, parked, expired };
 
-inline constexpr std::array attendance_names{"forced_off", "silent", "connected", "parked", "expired"};
+inline constexpr std::array attendance_names{"forced_off", "refused", "silent",
+                                             "connected",  "parked",  "expired"};
 
 inline const char* name_of(Attendance state) { return attendance_names.at(static_cast<std::size_t>(state)); }
 
@@ -52,6 +53,7 @@ struct Post {
   std::optional<Duration> clock_ahead;    // As its client last said.
   std::optional<Duration> command_age;    // Of the last message that it was sent.
   std::optional<CommandCounts> commands;  // As a roamer has reported in the last two seconds.
+  std::string refusal{};                  // If it is refused.
 };
 
 /// The sum of a shard's posts.
@@ -66,10 +68,25 @@ struct FleetStanding {
 };
 
 /// For an operator. The answer is a Fleet.
-struct GetFleet {};
+struct GetFleet {
+  std::vector<std::uint32_t> channels{};  // It also asks who subscribes to these.
+};
+
+struct Reader {
+  std::string name;  // Of its seat's holder, its durable subscriber or its certificate. It may have none.
+  std::string output;
+};
 
 struct Fleet {
   std::vector<Post> posts;
+  std::vector<Reader> readers{};
+};
+
+/// A client has found that its type does not fit a port of that federate. The answer is Refused.
+struct TellMisfit {
+  std::uint32_t federate = 0;
+  std::string holder;  // If it has yet to take a seat of that pool.
+  std::string reason;
 };
 
 /// Asks in which of the shard's pools that holder has a seat. The answer waits for a commit.

@@ -73,9 +73,9 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   const auto find = [&](const FindSeats& asked) { return objection_to_holder(asked.holder); };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
-    using ForAnyone =
-        boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge, GetStatus,
-                             AwaitTakeover, AwaitServing, PassOn, TellClock, Resend, TellCommands>;
+    using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
+                                           GetStatus, AwaitTakeover, AwaitServing, PassOn, TellClock, Resend,
+                                           TellCommands, TellMisfit>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };

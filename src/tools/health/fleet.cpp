@@ -57,6 +57,7 @@ FleetReport report_on(client::Operator::Posts posts) {
         post.away_for < vehicle.away_for)
       vehicle.state = post.state;
     if (post.state == vehicle.state) vehicle.away_for = std::min(vehicle.away_for, post.away_for);
+    if (vehicle.refusal.empty()) vehicle.refusal = post.refusal;
     if (post.clock_ahead && abs(*post.clock_ahead) >= abs(vehicle.clock_ahead.value_or(Duration{})))
       vehicle.clock_ahead = post.clock_ahead;
     vehicle.command_age = std::max(vehicle.command_age, post.command_age);
@@ -98,6 +99,7 @@ nlohmann::ordered_json fleet_json(const FleetReport& report) {
          {"state", name_of(vehicle.state)},
          {"for_ns", vehicle.state == Attendance::connected ? Json() : Json(vehicle.away_for.count())},
          {"forced_by", vehicle.forced_by.empty() ? Json() : Json(vehicle.forced_by)},
+         {"refusal", vehicle.refusal.empty() ? Json() : Json(vehicle.refusal)},
          {"clock_ahead_ns", nanoseconds(vehicle.clock_ahead)},
          {"command_age_ns", nanoseconds(vehicle.command_age)},
          {"commands", commands_json(vehicle.commands)},
@@ -127,6 +129,9 @@ std::string fleet_text(const FleetReport& report) {
     text += fmt::format("{} {} {}", std::exchange(joint, ","), count, spoken(state));
   if (const auto starved = std::ranges::count_if(report.vehicles, is_starved, &Vehicle::commands))
     text += fmt::format("\nSTARVED: {} without fresh commands", operate::count_of(starved, "vehicle"));
+  for (const Vehicle& vehicle : report.vehicles) {
+    if (!vehicle.refusal.empty()) text += fmt::format("\nREFUSED: {}: {}", vehicle.name, vehicle.refusal);
+  }
   if (!report.unanswered.empty())
     text += fmt::format("\nINCOMPLETE: no leader answers for shard {}", fmt::join(report.unanswered, ", "));
   return text + '\n' + table.text(report.vehicles.size());

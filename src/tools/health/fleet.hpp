@@ -17,6 +17,7 @@ struct Vehicle {
   std::optional<Duration> command_age;  // The oldest of its posts', since each has a watchdog of its own.
   std::optional<protocol::CommandCounts> commands;  // The sum of what it has lately reported at its seats.
   std::vector<protocol::Post> posts;
+  std::string refusal{};
 };
 
 struct FleetReport {

@@ -154,7 +154,8 @@ std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& h
   // Otherwise each vehicle of a fleet would be told of every other's seat.
   const protocol::FindPorts wanted{.patterns = {options.port}, .only_first = !options.pool.empty()};
   protocol::Ports found = hub->find_ports(wanted, nullptr, {});
-  if (type) found = with_known_names(*hub, wanted, std::move(found), type->schema, type->facts);
+  if (type)
+    found = with_known_names(*hub, wanted, std::move(found), type->schema, type->facts, options.holder);
   // Its own node may not have heard of the latest fields.
   if (const Schema& told = found.schemas.at(found.ports.at(0).schema);
       !found.has_all_names && (type ? of_file && is_longer(*of_file, told) : can_grow(told)))

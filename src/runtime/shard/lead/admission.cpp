@@ -199,6 +199,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                  [&](const protocol::TakeSeat& wanted) { ingress_.take_seat(client, wanted); },
                  [&](const protocol::FindSeats& asked) { ingress_.find_seats(client, asked); },
                  [&](const protocol::Readmit& order) { ingress_.readmit(client, order, permit); },
+                 [&](const protocol::TellMisfit& told) { ingress_.misfits().take(client, told, permit); },
                  [&](const protocol::TellClock& told) { ingress_.take_clock(client, told); },
                  [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},
       request);

@@ -11,6 +11,7 @@
 #include "protocol/seat_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
 #include "shard/serve/command_window.hpp"
+#include "shard/serve/misfits.hpp"
 #include "shard/settings/ingress_types.hpp"
 
 namespace tw::shard {
@@ -62,6 +63,8 @@ class IngressDesk {
   [[nodiscard]] Contact last_contact(std::uint32_t port) const;
   [[nodiscard]] Time opened_at() const { return opened_at_; }
   IngressTypes& types() { return types_; }
+  Misfits& misfits() { return misfits_; }
+  [[nodiscard]] const Misfits& misfits() const { return misfits_; }
 
  private:
   /// All that checking a message needs, close together.
@@ -156,6 +159,7 @@ class IngressDesk {
   order::Engine& engine_;
   Tables& tables_;
   IngressTypes types_{parts_};
+  Misfits misfits_{parts_};
   Time opened_at_ = engine_.now();
   std::set<std::uint64_t> unresumed_;  // The holders of the sessions that it found.
   std::vector<Port> ports_;            // By federate.

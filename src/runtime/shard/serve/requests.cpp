@@ -14,49 +14,50 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
     return;
   }
   std::visit(
-      Overloaded{
-          [&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
-          [&](const protocol::OpenSession& open) {
-            if (!protocol::is_nameless(open.name)) backups_.note_named_session(client);
-            admission_.on_request(client, request, permit);
-          },
-          [&](const protocol::CloseSession&) {
-            const auto close = [this, client, request, permit] {
-              if (!has_released_) admission_.on_request(client, request, permit);
-            };
-            backups_.close_session(client, close);
-          },
-          [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
-          [&](const BackupRequest auto& asked) { backups_.serve(client, asked); },
-          [&](const protocol::EditNodes& asked) { nodes_.serve(client, asked); },
-          [&](const protocol::Subscribe& subscribe) {
-            subscriptions_.subscribe(client, subscribe, permit.name);
-          },
-          [&](const protocol::GetFleet&) {
-            reply(parts_.network, client, RollCall{parts_, admission_.ingress(), subscriptions_}.all());
-          },
-          [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-          [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
-          [&](const protocol::AwaitTakeover&) { answer(); }, [&](const protocol::AwaitServing&) { answer(); },
-          [](const protocol::PassOn&) {},
-          [&](const protocol::StopAt& stop) {
-            stops_.propose(stop);
-            parts_.after_commit(std::move(answer));
-          },
-          [&](const protocol::ConcludeStop& stop) {
-            stops_.conclude(stop);
-            parts_.after_commit(std::move(answer));
-          },
-          [&](const protocol::ConfirmStatus&) {
-            stops_.attend();
-            parts_.after_fresh_commit(std::move(answer));
-          },
-          [&](const protocol::Mend& asked) { parts_.reply_after_commit(client, mend(asked)); },
-          [&](const protocol::Release& asked) {
-            if (release(asked.federate)) return parts_.after_commit(std::move(answer));
-            parts_.reply_after_commit(client,
-                                      protocol::Refused{.reason = "that federate is not quarantined"});
-          }},
+      Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+                 [&](const protocol::OpenSession& open) {
+                   if (!protocol::is_nameless(open.name)) backups_.note_named_session(client);
+                   admission_.on_request(client, request, permit);
+                 },
+                 [&](const protocol::CloseSession&) {
+                   const auto close = [this, client, request, permit] {
+                     if (!has_released_) admission_.on_request(client, request, permit);
+                   };
+                   backups_.close_session(client, close);
+                 },
+                 [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
+                 [&](const BackupRequest auto& asked) { backups_.serve(client, asked); },
+                 [&](const protocol::EditNodes& asked) { nodes_.serve(client, asked); },
+                 [&](const protocol::Subscribe& subscribe) {
+                   subscriptions_.subscribe(client, subscribe, permit.name);
+                 },
+                 [&](const protocol::GetFleet& asked) {
+                   protocol::Fleet fleet = RollCall{parts_, admission_.ingress(), subscriptions_}.all();
+                   fleet.readers = subscriptions_.readers_of(asked.channels);
+                   reply(parts_.network, client, fleet);
+                 },
+                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+                 [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
+                 [&](const protocol::AwaitTakeover&) { answer(); },
+                 [&](const protocol::AwaitServing&) { answer(); }, [](const protocol::PassOn&) {},
+                 [&](const protocol::StopAt& stop) {
+                   stops_.propose(stop);
+                   parts_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::ConcludeStop& stop) {
+                   stops_.conclude(stop);
+                   parts_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::ConfirmStatus&) {
+                   stops_.attend();
+                   parts_.after_fresh_commit(std::move(answer));
+                 },
+                 [&](const protocol::Mend& asked) { parts_.reply_after_commit(client, mend(asked)); },
+                 [&](const protocol::Release& asked) {
+                   if (release(asked.federate)) return parts_.after_commit(std::move(answer));
+                   parts_.reply_after_commit(client,
+                                             protocol::Refused{.reason = "that federate is not quarantined"});
+                 }},
       request);
 }
 

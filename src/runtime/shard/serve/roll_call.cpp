@@ -29,6 +29,39 @@ RollCall::RollCall(const LeaderParts& parts, const IngressDesk& ingress, const S
       look_at({&port, 1});
     }
   }
+  if (!ingress.misfits().all().empty()) look_at_misfits();
+}
+
+void RollCall::look_at_misfits() {
+  // A roamer takes its seat again before each refusal.
+  constexpr Duration one_try = std::chrono::seconds{1};
+  std::map<Misfits::Key, Misfits::Misfit> misfits = ingress_.misfits().all();
+  std::erase_if(misfits,
+                [this](const auto& each) { return now_ - each.second.last > Misfits::remembered_for; });
+  const auto refuse = [this](protocol::Post post, const Misfits::Misfit& misfit) {
+    post.state = Attendance::refused;
+    post.away_for = std::max(now_ - misfit.first, Duration{});
+    post.refusal = misfit.reason;
+    refused_.push_back(std::move(post));
+  };
+  std::erase_if(seen_, [&](const Seen& seen) {
+    const FederateSpec& port = parts_.spec.federates[seen.port];
+    const auto found =
+        misfits.extract(port.is_in_pool() ? Misfits::Key{port.seat.value().pool, vehicle_of(seen)}
+                                          : Misfits::Key{{}, port.name});
+    if (!found || seen.state == Attendance::forced_off || seen.heard_at > found.mapped().last + one_try)
+      return false;
+    refuse(describe(seen), found.mapped());
+    return true;
+  });
+  for (const auto& [key, misfit] : misfits) {
+    const auto& [pool, name] = key;
+    const std::string_view own_key = pool.empty() ? key_of(name) : std::string_view{};
+    refuse({.vehicle = own_key.empty() ? name : std::string{own_key},
+            .pool = pool,
+            .name = pool.empty() ? name : ""},
+           misfit);
+  }
 }
 
 void RollCall::look_at(std::span<const std::uint32_t> ports) {
@@ -39,6 +72,7 @@ void RollCall::look_at(std::span<const std::uint32_t> ports) {
   for (const std::uint32_t port : ports) {
     const IngressDesk::Contact contact = ingress_.last_contact(port);
     heard = std::max(heard, contact.at);
+    seen.heard_at = std::max(seen.heard_at, contact.at);
     if (contact.caller != nullptr) seen.caller = contact.caller;
     if (!parts_.spec.federates[port].ingress.client_tags) continue;
     owes_progress = true;
@@ -100,7 +134,7 @@ protocol::Post RollCall::describe(const Seen& seen) const {
 }
 
 protocol::Fleet RollCall::all() const {
-  protocol::Fleet fleet;
+  protocol::Fleet fleet{refused_};
   for (const Seen& seen : seen_) fleet.posts.push_back(describe(seen));
   for (const auto& [name, absence] : parts_.tables.absences.by_name()) {
     if (absence.pool.empty()) continue;
@@ -117,6 +151,7 @@ protocol::Fleet RollCall::all() const {
 protocol::FleetStanding RollCall::summary() const {
   protocol::FleetStanding sum;
   const auto count = [&](Attendance state) { ++sum.posts.at(static_cast<std::size_t>(state)); };
+  sum.posts.at(static_cast<std::size_t>(Attendance::refused)) = refused_.size();
   std::vector<const Seen*> silent;
   std::vector<const Seen*> starved;
   for (const Seen& seen : seen_) {

@@ -23,12 +23,15 @@ class RollCall {
     Duration away_for{};
     std::optional<Duration> command_age;
     std::optional<protocol::CommandCounts> commands;
+    Time heard_at = Time::min();
 
     [[nodiscard]] std::uint64_t missed() const { return commands ? commands->late + commands->missing : 0; }
   };
 
   void look_at(std::span<const std::uint32_t> ports);
   void look_at_vacant(std::uint32_t port);
+  /// Each post that is refused is then listed as that alone.
+  void look_at_misfits();
   [[nodiscard]] std::string_view vehicle_of(const Seen& seen) const;
   [[nodiscard]] protocol::Post describe(const Seen& seen) const;
 
@@ -38,6 +41,7 @@ class RollCall {
   std::map<std::uint32_t, Time> commands_by_seat_;  // By its first port.
   std::map<std::string_view, Time> commands_by_certificate_;
   std::vector<Seen> seen_;
+  std::vector<protocol::Post> refused_;
 };
 
 }  // namespace tw::shard

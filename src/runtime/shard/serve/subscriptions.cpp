@@ -402,6 +402,22 @@ std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
   return all;
 }
 
+std::vector<protocol::Reader> Subscriptions::readers_of(std::vector<Channel> channels) const {
+  std::vector<protocol::Reader> readers;
+  if (channels.empty()) return readers;
+  std::ranges::sort(channels);
+  for (const auto& [client, feed] : feeds_) {
+    const auto read = std::ranges::find_if(
+        feed.reading.channels(), [&](Channel each) { return std::ranges::binary_search(channels, each); });
+    if (read == feed.reading.channels().end() || feed.until != Tag::never()) continue;
+    readers.push_back({feed.tenure != nullptr ? feed.tenure->holder
+                       : feed.name.empty()    ? feed.certificate
+                                              : feed.name,
+                       parts_.spec.channel_name(*read)});
+  }
+  return readers;
+}
+
 void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped_after) {
   const std::optional<Tag> at_stop =
       stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;

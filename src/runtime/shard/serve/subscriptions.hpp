@@ -41,6 +41,8 @@ class Subscriptions {
   };
   /// Of each feed that has had a message.
   [[nodiscard]] std::vector<LastSent> last_sent() const;
+  /// Each client that reads any of those channels, with the first.
+  [[nodiscard]] std::vector<protocol::Reader> readers_of(std::vector<Channel> channels) const;
 
  private:
   struct Feed {

@@ -4,7 +4,7 @@ import { Asker } from "./api.js";
 import { byId, html, replace } from "./dom.js";
 import { count, duration } from "./format.js";
 
-const tones = { forced_off: "bad", silent: "warn", connected: "good", parked: "quiet", expired: "quiet" };
+const tones = { forced_off: "bad", refused: "bad", silent: "warn", connected: "good", parked: "quiet", expired: "quiet" };
 const labels = [...document.querySelectorAll("#fleet th")].map((heading) => heading.textContent);
 
 const spoken = (state) => state.replace("_", " ");
@@ -24,7 +24,7 @@ function row(vehicle) {
   return html("tr", {},
     html("td", {}, html("b", {}, vehicle.name)),
     html("td", {}, html("span", { class: `pill ${tones[vehicle.state]}` }, spoken(vehicle.state)),
-      vehicle.forced_by && ` by ${vehicle.forced_by}`),
+      vehicle.forced_by && ` by ${vehicle.forced_by}`, vehicle.refusal && ` ${vehicle.refusal}`),
     cells.map((text, place) => html("td", { "data-label": labels[place + 2] }, text)));
 }
 
