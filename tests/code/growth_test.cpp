@@ -188,14 +188,15 @@ TEST_F(Growth, EndsWithOtherFieldsInOnePlaceAreNotConnected) {
 TEST_F(Growth, AChangeKeepsThePlacesOfFieldsThatWereRolledBack) {
   run(3);
   apply("2", "2");
-  const Mover<LongMove> mover{connect()};
+  const Mover<LongMove> mover{Client{{addresses_.back()}, {.timeout = long_enough}}};
+  const auto books =
+      Client{{addresses_.back()}, {.timeout = long_enough}}.subscribe<LongMove>({.durable = "books"});
   mover.send({1, 900});
   await_printed({"1:900"});
   write("books.toml", std::string{clerk_and_printer} +
                           "federate.second.type = \"Printer\"\nfederate.second.optional = [\"moves\"]");
   apply("1", "1", {"--stop"});
   mover.send({2, 800});
-  const auto books = connect().subscribe<LongMove>({.durable = "books"});
   for (const char* move : {"1:900", "2"}) EXPECT_EQ(next_of(*books), move);
   EXPECT_THAT(apply("3", "3", {}, 2), HasSubstr("field 2 was weight_kg"));
 }

@@ -117,6 +117,12 @@ std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Quest
   return std::nullopt;
 }
 
+protocol::Ports require_all_names(Hub& hub, const protocol::Question& question) {
+  std::optional<protocol::Ports> answer = ask_for_all_names(hub, question);
+  if (!answer) throw Unavailable("the shard that records new names is out of reach");
+  return *std::move(answer);
+}
+
 protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, protocol::Ports found,
                                  const Schema& expected, const Facts& declared, const std::string& holder) {
   const Facts own = with_short_names(declared);

@@ -18,6 +18,8 @@ protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, p
 
 /// The answer of the node that keeps the table of names, if it is within reach.
 std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Question& question);
+/// The same, or it throws Unavailable.
+protocol::Ports require_all_names(Hub& hub, const protocol::Question& question);
 
 /// The answers of the nodes that may lead the shard which decides names and settings.
 std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question);

@@ -57,6 +57,14 @@ void PortType::learn_fields(const Facts& facts) {
   }
 }
 
+bool PortType::needs_all_names(const protocol::Ports& later, const protocol::PortEntry& port) const {
+  if (later.has_all_names || port.schema >= later.facts.size()) return false;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(declared_, [&](const SharedFacts& own) {
+    return find_unknown_name(*own, by_port(later.facts[port.schema])).has_value();
+  });
+}
+
 void PortType::require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const {
   if (port.schema >= std::min(later.schemas.size(), later.facts.size()))
     throw ClientError("a node gave a malformed list of ports");

@@ -37,6 +37,8 @@ class PortType {
   void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
   /// From now on it may use those of the fields.
   void learn_fields(const Facts& facts);
+  /// Whether the answer lacks a name of the program's, which only the node that keeps the table may know.
+  [[nodiscard]] bool needs_all_names(const protocol::Ports& later, const protocol::PortEntry& port) const;
   /// Throws OtherType unless `port`, which is among those of a later generation, means the same.
   void require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const;
 

@@ -87,11 +87,17 @@ bool SessionPublisher::cross(Hub& successor) {
 
 protocol::Ports SessionPublisher::find_routes(Hub& successor) const {
   protocol::FindPorts names;
+  std::vector<std::shared_ptr<PortType>> types;
   for (const std::scoped_lock lock(mutex_); const Route& route : routes_) {
-    if (!route.is_removed) names.patterns.push_back(route.name);
+    if (route.is_removed) continue;
+    names.patterns.push_back(route.name);
+    types.push_back(route.type);
   }
   protocol::Ports found = successor.find_ports(names, nullptr, {});
   if (found.ports.size() != names.patterns.size()) throw ClientError(outdated_client);
+  for (std::size_t each = 0; each < types.size(); ++each) {
+    if (types[each]->needs_all_names(found, found.ports[each])) return require_all_names(successor, names);
+  }
   return found;
 }
 

@@ -1,9 +1,19 @@
 #include "client/source_list.hpp"
 
+#include "base/ends.hpp"
+#include "base/facts.hpp"
+
 namespace tw::client {
 
 SourceList::SourceList(const protocol::Ports& found, Facts declared) : declared_(std::move(declared)) {
   learn(found, true);
+}
+
+bool SourceList::needs_all_names(const protocol::Ports& later) const {
+  const Facts own = with_short_names(declared_);
+  return !later.has_all_names && std::ranges::any_of(later.facts, [&](const Facts& told) {
+    return find_unknown_name(own, by_port(told)).has_value();
+  });
 }
 
 void SourceList::follow(const protocol::Ports& later, bool grows) {

@@ -17,6 +17,8 @@ class SourceList {
   /// `declared` are the facts of the program's own type.
   SourceList(const protocol::Ports& found, Facts declared);
 
+  /// As PortType::needs_all_names. Any thread may call it.
+  [[nodiscard]] bool needs_all_names(const protocol::Ports& later) const;
   /// Takes the ports of a later generation, and those that are new too if it `grows`. Throws ClientError if
   /// one has another type.
   void follow(const protocol::Ports& later, bool grows);

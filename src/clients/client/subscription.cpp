@@ -12,6 +12,7 @@
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
 #include "client/give_up.hpp"
+#include "client/known_names.hpp"
 #include "client/piecemeal.hpp"
 #include "client/shared_releases.hpp"
 #include "client/source_list.hpp"
@@ -258,8 +259,7 @@ class ShardSubscription final : public PiecemealSubscription {
     });
     const protocol::GenerationEnd end = latest.end_of(generation_, {});
     if (!options_.durable.empty()) {
-      const protocol::Ports found =
-          latest.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
+      const protocol::Ports found = find_again(latest, protocol::FindSubscriber{options_.durable});
       const std::vector<Index> starts = latest.end_of(latest.topology().generation - 1, {}).next_starts;
       const std::set<std::string> lasted = read_throughout(latest, found);
       return hub_->run([&] { return move_lanes(latest, found, starts, lasted); });
@@ -270,9 +270,14 @@ class ShardSubscription final : public PiecemealSubscription {
     if (has_unread()) return false;
     const protocol::FindPorts wanted{patterns_of(options_)};
     const protocol::Ports found = generation_ + 1 == latest.topology().generation
-                                      ? latest.find_ports(wanted, nullptr, {})
+                                      ? find_again(latest, wanted)
                                       : latest.find_ended_ports({generation_ + 1, wanted});
     return hub_->run([&] { return move_lanes(latest, found, end.next_starts); });
+  }
+
+  protocol::Ports find_again(Hub& latest, const protocol::Question& question) const {
+    protocol::Ports found = latest.find_ports(question, nullptr, {});
+    return sources_.needs_all_names(found) ? require_all_names(latest, question) : std::move(found);
   }
 
   /// Those of the durable subscriber's outputs that it also had in each generation that it has missed.
