@@ -55,8 +55,8 @@ DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Addr
 void DirectoryLink::ask(protocol::Question question, std::function<void(protocol::Answer)> answered) {
   if (chosen_) candidates_[*chosen_].connection->send(question);
   pending_.push_back({std::move(question), std::move(answered)});
-  if (pending_.size() > 1) return;
-  waiting_since_ = steady_now();
+  if (pending_.size() == 1) waiting_since_ = steady_now();
+  if (pending_.size() > 1 && (chosen_ || pending_.size() > 2 || pending_.front().answered)) return;
   alarm_.set(between_calls);
 }
 
@@ -132,9 +132,18 @@ void DirectoryLink::tick() {
     return other.connection->silence() <
            (other.connection->has_spoken() ? head_start_once_heard : head_start);
   };
+  const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
+  // A fleet that has lost its leaders asks all the time whether they have moved.
+  if (topology_ && !chosen_ && !awaits_exit_ && !pending_.empty() &&
+      std::ranges::none_of(pending_, is_awaited)) {
+    if (calls_ >= candidates_.size()) {
+      calls_ = 0;
+      next_round_at_ = instant_in(jittered(between_idle_calls));
+    }
+    if (steady_now() < next_round_at_) return alarm_.set_for(next_round_at_);
+  }
   if (!chosen_ && std::ranges::none_of(candidates_, may_soon_answer))
     call((first_ + calls_++) % candidates_.size());
-  const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
   if (waited > overdue && (!topology_ || std::ranges::any_of(pending_, is_awaited)))
     handlers_.troubled(trouble());
   if (is_idle()) return alarm_.set(jittered(between_idle_calls));

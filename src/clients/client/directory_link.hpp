@@ -83,6 +83,7 @@ class DirectoryLink {
   std::atomic<bool> is_turned_away_ = false;
   std::size_t calls_ = 0;  // Since the search began; candidates are called in turn.
   std::size_t first_ = 0;
+  Instant next_round_at_{};  // While only probes wait.
   std::optional<Topology> topology_;
   std::map<std::pair<NodeId, Address>, Address> corrections_;
   std::uint64_t digest_ = 0;  // Of the last changes from the chosen node.

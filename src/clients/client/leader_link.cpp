@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration stuck_leader = 10s;
 /// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
 constexpr Duration long_search = 1s;
+/// Copies that have just started need about that long at most to choose a leader.
+constexpr Duration time_to_elect = 2s;
 constexpr Duration slow_retry = 100ms;
 constexpr Duration retry_in_outage = 300ms;
 /// Without a permit to search, a copy may be silent for this long before another is called.
@@ -133,6 +135,7 @@ void LeaderLink::note_silence() {
 
 bool LeaderLink::can_wait(const Copy& copy) const {
   if (options_.tunnels == nullptr || options_.tunnels->is_ready(copy.node)) return false;
+  if (advised_at_ > content_at_ && steady_now() - advised_at_ < time_to_elect) return copy.node != named_;
   return steady_now() - content_at_ < head_start && std::ranges::any_of(copies_, [this](const Copy& other) {
            return other.connection && other.state.empty() && other.asked &&
                   (term_ == 0 || !options_.tunnels->is_ready(other.node));
@@ -209,7 +212,10 @@ void LeaderLink::tick() {
       outage && watch_
           ? jittered(retry_in_outage)
           : std::min(slow_retry, std::max<Duration>(options_.patience, searched_at_ - content_at_) / 5));
-  if (outage && options_.tunnels != nullptr) options_.tunnels->ask_for_nodes();
+  if (outage && options_.tunnels != nullptr) {
+    options_.tunnels->note_outage(shard_);
+    options_.tunnels->ask_for_nodes();
+  }
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
@@ -277,7 +283,7 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
           ? options_.tunnels->call(
                 target.node, shard_,
                 {on_frame, on_closed, [this](unsigned depth) { return fetch_ahead(depth); }},
-                options_.carrier)
+                options_.carrier, target.is_guess)
           : std::make_unique<Connection>(io_, topology_.address_of(target.node),
                                          protocol::ShardPurpose{shard_}, topology_.credentials, &topology_,
                                          Call::Handlers{on_frame, on_closed});
@@ -351,8 +357,22 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   const bool current = leader_ && !copies_[copy].passes_on && !copies_[*leader_].is_taking_over
                            ? status.term > term_
                            : status.term >= term_ || steady_now() - content_at_ > long_search;
-  if (!status.serving) return consider_detour(copy, status.leader);
+  if (!status.serving) {
+    follow_advice(status.leader);
+    return consider_detour(copy, status.leader);
+  }
   if (current) turn_to(copy, status);
+}
+
+void LeaderLink::follow_advice(NodeId named_leader) {
+  if (options_.tunnels == nullptr || leader_ || steady_now() - content_at_ <= long_search) return;
+  named_ = named_leader;
+  if (advised_at_ <= content_at_) advised_at_ = steady_now();
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    Copy& other = copies_[copy];
+    if (other.node == named_ && !other.connection) ask(copy);
+    if (other.connection && !other.connection->reached() && can_wait(other)) drop(copy, other.state);
+  }
 }
 
 void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) {

@@ -136,7 +136,8 @@ class LeaderLink : public Dense {
   [[nodiscard]] bool is_late(std::size_t copy) const;
   void note_silence();
   void end_idleness();
-  /// Asking it would take a handshake, while a first call or another handshake is under way.
+  /// Asking it would take a handshake, while a first call or another handshake is under way, or while a copy
+  /// that is back after an outage is about to name the leader.
   [[nodiscard]] bool can_wait(const Copy& copy) const;
   [[nodiscard]] Instant clock_due() const;
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
@@ -151,6 +152,7 @@ class LeaderLink : public Dense {
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void follow_advice(NodeId named_leader);
   void turn_to(std::size_t copy, const protocol::ShardStatus& status);
   void meet_leader(const protocol::ShardStatus& status);
   void consider_detour(std::size_t copy, NodeId named_leader);
@@ -183,6 +185,8 @@ class LeaderLink : public Dense {
   Permits::Permit call_permit_;
   bool told_outdated_ = false;
   Instant searched_at_{};
+  Instant advised_at_{};                  // The first answer of the latest outage.
+  NodeId named_ = none;                   // As the leader, by the last answer.
   std::optional<Instant> cut_off_since_;  // From a leader that a follower hears.
   Instant answered_at_ = steady_now();    // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();

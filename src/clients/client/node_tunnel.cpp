@@ -19,16 +19,19 @@ constexpr Duration between_reopenings = 20ms;
 /// Datagrams find their way again by themselves.
 constexpr Duration silence_of_busy_node = 4s;
 constexpr Duration time_to_reach_host = 50ms;
-constexpr Duration time_to_end_handshake = 1s;
+constexpr Duration time_in_queue = 1s;
+constexpr Duration time_to_end_handshake = 2s;
 
 }  // namespace
 
 class NodeTunnel::TunnelledCall final : public Call, public Dense {
  public:
-  TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers, Carrier carrier)
+  TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers, Carrier carrier,
+                Rank rank)
       : tunnel_(std::move(tunnel)),
         state_(std::allocate_shared<CallState>(DenseAllocator<CallState>{}, std::move(handlers))),
         number_(++tunnel_->last_call_) {
+    state_->rank = rank;
     tunnel_->calls_[number_] = state_;
     if (carrier == Carrier::line) state_->line.emplace(trust::Session::Side::caller, max_reply_bytes);
     tunnel_->send({number_, state_->line ? CallWord::open_line : CallWord::open}, to_bytes(shard));
@@ -110,8 +113,14 @@ NodeTunnel::~NodeTunnel() {
   tunnel_.reset();
 }
 
-std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers, Carrier carrier) {
-  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers), carrier);
+std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers, Carrier carrier, Rank rank) {
+  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers), carrier, rank);
+}
+
+NodeTunnel::Rank NodeTunnel::rank() const {
+  Rank least{true, none};
+  for (const auto& [number, call] : calls_) least = std::min(least, call->rank);
+  return least;
 }
 
 Duration NodeTunnel::unanswered_since() const {
@@ -127,16 +136,18 @@ Duration NodeTunnel::dead_air() const {
 }
 
 bool NodeTunnel::is_shaking_hands() const {
-  if (!connection_ || tunnel_) return false;
+  if (!connection_ || has_had_frame_) return false;
+  if (tunnel_) return !rank().first && connection_->silence() < head_start;
   if (!connection_->reached()) return connection_->silence() < time_to_reach_host;
-  return connection_->silence() < (connection_->has_spoken() ? time_to_end_handshake : head_start);
+  return connection_->silence() < (connection_->has_spoken() ? time_to_end_handshake : time_in_queue);
 }
 
 bool NodeTunnel::is_stuck() const {
-  if (tunnel_ && unanswered_since() > steady_time() - redial) return false;
   if (!connection_ || thread_.is_behind()) return false;
   if (!connection_->reached()) return dead_air() >= redial;
-  return dead_air() >= (tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_);
+  const Duration limit = tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_;
+  // While nothing was owed, quiet proved nothing.
+  return dead_air() >= limit && (!tunnel_ || unanswered_since() <= steady_time() - limit);
 }
 
 void NodeTunnel::send(net::CallHead head, ByteView body) {
@@ -276,6 +287,7 @@ void NodeTunnel::on_tick(std::uint32_t number, ByteView tick, Duration now) {
 void NodeTunnel::pass_on(std::uint32_t number, CallState& call, ByteView frame) {
   if (!call.is_open) return;
   call.heard_at = heard_at_;
+  has_had_frame_ = true;
   try {
     call.handlers.frame(frame);
   } catch (const DecodeError& error) {

@@ -9,6 +9,9 @@ namespace tw::client {
 /// A client's end of its tunnel to one node, with the sockets. Use it on its thread.
 class NodeTunnel final : public IoThread::Member, public std::enable_shared_from_this<NodeTunnel> {
  public:
+  /// How soon a call needs its tunnel, the least first: whether it can wait, and which copy it is for.
+  using Rank = std::pair<bool, std::size_t>;
+
   /// The thread and the topology outlive it and its calls.
   NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio);
   ~NodeTunnel() override;
@@ -18,13 +21,15 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   /// Calls wait until it has been dialled, once.
   void dial();
   /// Only if it has not ended. The call keeps it alive.
-  std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers, Carrier carrier);
+  std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers, Carrier carrier, Rank rank);
 
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool has_ended() const { return ended_; }
   [[nodiscard]] bool was_set_up() const { return is_set_up_; }
   [[nodiscard]] bool awaits_dialling() const { return !connection_ && !ended_ && !calls_.empty(); }
-  /// It has been dialled, and may well be set up soon.
+  /// The least of its calls'.
+  [[nodiscard]] Rank rank() const;
+  /// It has been dialled, and its first answer may well come soon.
   [[nodiscard]] bool is_shaking_hands() const;
   /// It has waited so long for any sign of the node's host that a new one may get through sooner.
   [[nodiscard]] bool is_stuck() const;
@@ -38,6 +43,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
     bool is_open = true;
     std::uint64_t receipt = 0;  // The last of its line that the handler has had.
     std::optional<net::Line> line;
+    Rank rank;
   };
 
   void send(net::CallHead head, ByteView body = {});
@@ -75,6 +81,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   bool has_news_ = false;  // Since the tunnel last wrote.
   bool has_stream_packets_ = false;
   bool has_had_datagram_ = false;
+  bool has_had_frame_ = false;
   bool ended_ = false;
   Duration writes_at_ = forever;
   Duration ticks_at_ = forever;

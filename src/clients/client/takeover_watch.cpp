@@ -44,7 +44,7 @@ void TakeoverWatch::ask(NodeId node) {
     for (const auto& [owner, listener] : listeners_) listener(node, *status, asked_at);
   };
   const auto closed = [this, node](const std::string& /*cause*/) { questions_.erase(node); };
-  questions_[node] = tunnels_.call(node, shard_, {answered, closed});
+  questions_[node] = tunnels_.call(node, shard_, {answered, closed}, Carrier::courier, true);
   questions_[node]->send(protocol::Request{protocol::AwaitTakeover{}});
 }
 

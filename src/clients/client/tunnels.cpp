@@ -7,6 +7,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_backoff = 10ms;
 constexpr unsigned most_doublings = 5;
+/// After a client has found its own leaders, the rest of its fleet may still be shaking hands with them.
+constexpr Duration time_for_leaders = 6s;
+/// A shard that stays down must not keep the client from the others.
+constexpr Duration longest_wait_for_leaders = 12s;
 constexpr Duration between_seed_calls = 4s;
 constexpr Duration between_looks_at_handshakes = 10ms;
 /// A client of many nodes dials several at once.
@@ -14,15 +18,19 @@ constexpr std::size_t waiting_for_each_handshake = 10;
 
 }  // namespace
 
-std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers, Carrier carrier) {
-  NodeTunnel& tunnel = to(node);
-  std::unique_ptr<Call> call = tunnel.call(shard, std::move(handlers), carrier);
-  if (!tunnel.awaits_dialling()) return call;
+std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers, Carrier carrier,
+                                    bool can_wait) {
   const protocol::ShardEntry& entry = topology_.shards.at(shard);
   const std::size_t copy = std::ranges::find(entry.copies, node) - entry.copies.begin();
-  nodes_[node].rank = std::min(nodes_[node].rank, {!entry.realtime, copy});
-  dial_alarm_.set({});
+  NodeTunnel& tunnel = to(node);
+  std::unique_ptr<Call> call =
+      tunnel.call(shard, std::move(handlers), carrier, {can_wait || !entry.realtime, copy});
+  if (tunnel.awaits_dialling()) dial_alarm_.set({});
   return call;
+}
+
+void Tunnels::note_outage(ShardId shard) {
+  if (topology_.shards.at(shard).realtime) others_wait_until_ = instant_in(jittered(time_for_leaders));
 }
 
 void Tunnels::dial_due() {
@@ -34,13 +42,15 @@ void Tunnels::dial_due() {
     if (node.tunnel->awaits_dialling() && node.failures == 0) node.tunnel->dial();
     under_way += node.tunnel->is_shaking_hands() ? 1 : 0;
     if (!node.tunnel->awaits_dialling()) continue;
-    if (node.dial_at <= steady_now()) {
+    const Instant dial_at =
+        node.tunnel->rank().first ? std::clamp(others_wait_until_, node.dial_at, node.dial_by) : node.dial_at;
+    if (dial_at <= steady_now()) {
       due.push_back(&node);
     } else {
-      next = std::min(next, node.dial_at);
+      next = std::min(next, dial_at);
     }
   }
-  std::ranges::sort(due, {}, &Node::rank);
+  std::ranges::sort(due, {}, [](const Node* node) { return node->tunnel->rank(); });
   for (const Node* node : due) {
     if (under_way++ <= due.size() / waiting_for_each_handshake) {
       node->tunnel->dial();
@@ -52,9 +62,9 @@ void Tunnels::dial_due() {
 }
 
 NodeTunnel& Tunnels::to(NodeId node) {
-  auto& [tunnel, failures, seed, dial_at, rank] = nodes_[node];
+  auto& [tunnel, failures, seed, dial_at, dial_by] = nodes_[node];
   Address address = topology_.address_of(node);
-  Duration wait{};
+  dial_at = steady_now();
   if (tunnel) {
     const bool at_seed = tunnel->address() == seed;
     if (!tunnel->has_ended() && !tunnel->is_stuck() && (at_seed || tunnel->address() == address))
@@ -65,13 +75,17 @@ NodeTunnel& Tunnels::to(NodeId node) {
     if (seed && at_seed == worked) address = *seed;
     if (!worked) identify_seeds();
     failures = tunnel->has_ended() && !worked ? failures + 1 : 0;
-    if (failures > 0) wait = jittered(first_backoff * (1U << std::min(failures - 1, most_doublings)));
+    if (failures > 0) {
+      // They are due together, or a follower's turn would as often come first.
+      const Duration backoff = first_backoff * (1U << std::min(failures - 1, most_doublings));
+      if (round_at_ <= dial_at || round_at_ > dial_at + backoff) round_at_ = instant_in(jittered(backoff));
+      dial_at = round_at_;
+    }
   }
   leaders_first_.on_dial(steady_now());
   tunnel = std::allocate_shared<NodeTunnel>(DenseAllocator<NodeTunnel>{}, thread_, topology_,
                                             std::move(address), radio_);
-  dial_at = instant_in(wait);
-  rank = {true, none};
+  dial_by = dial_at + jittered(longest_wait_for_leaders);
   return *tunnel;
 }
 

@@ -13,14 +13,17 @@ namespace tw::client {
 /// That is how a client works through forwarded ports.
 ///
 /// After an outage a whole fleet is asking for every copy of its shards, and needs only the leaders. So nodes
-/// that have refused a call are dialled in turn, the likeliest leader first.
+/// that have refused a call are dialled in turn, the likeliest leader first. Those that are wanted only as
+/// spares, as followers or for work with no deadline wait until the leaders have been found.
 class Tunnels {
  public:
   Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
       : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
 
   std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers,
-                             Carrier carrier = Carrier::courier);
+                             Carrier carrier = Carrier::courier, bool can_wait = false);
+  /// A link has long had no leader, and calls this until it has one.
+  void note_outage(ShardId shard);
   /// Whether a call to that node would need no handshake.
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
@@ -37,7 +40,7 @@ class Tunnels {
     unsigned failures = 0;        // In a row.
     std::optional<Address> seed;  // Where it has answered, other than where the directory says.
     Instant dial_at{};
-    std::pair<bool, std::size_t> rank;  // The least of its calls: with no deadlines, and which copy.
+    Instant dial_by{};  // Even if its calls can wait.
   };
 
   NodeTunnel& to(NodeId node);
@@ -53,6 +56,8 @@ class Tunnels {
   Alarm dial_alarm_{thread_.io, [this] { dial_due(); }};
   std::map<Address, std::unique_ptr<Connection>> seed_calls_;
   Instant identify_at_{};
+  Instant round_at_{};  // When nodes that have refused are next dialled.
+  Instant others_wait_until_{};
   LeadersFirst leaders_first_;
   std::map<ShardId, std::weak_ptr<TakeoverWatch>> watches_;
 };
