@@ -46,8 +46,6 @@ class Call {
   }
   /// As fetch_ahead.hpp says, for what that will use. Its first line has come already.
   [[nodiscard]] virtual bool fetch_ahead(unsigned /*depth*/) const { return false; }
-  /// How long the other end of a line takes to answer, or else zero.
-  [[nodiscard]] virtual Duration round_trip() const { return {}; }
   /// For a takeover, which leaves no time to repair a loss.
   virtual void double_next_datagrams() {}
 

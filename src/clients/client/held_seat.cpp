@@ -32,7 +32,6 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string 
     : thread_(hub->thread()),
       common_(common),
       core_(common.options.window_bytes),
-      half_period_(common.options.schedule.period / 2),
       on_arrival_(common.options.on_arrival),
       tally_(common.options.schedule),
       origin_(hub->topology().origin),
@@ -73,7 +72,6 @@ HeldSeat::~HeldSeat() {
   hub_->run([&] {
     alive_.reset();
     review_.reset();
-    hold_ends_.reset();
     reminder_.reset();
     link_.reset();
   });
@@ -153,19 +151,18 @@ bool HeldSeat::try_add(std::size_t port, ByteView payload, Tag tag, Tag next) {
   if (core_.is_full()) return false;
   const auto [federate, stale_after] = layout_.ports.at(port);
   core_.add({federate, payload, tag, next}, later_by(steady_time(), stale_after));
-  pace_.on_reading(next.time - tag.time);
   return true;
 }
 
 void HeldSeat::flush() {
   const std::unique_lock lock = enter();
-  if (thread_.is_this_one()) return offer_readings();
+  if (thread_.is_this_one()) return send_readings();
   if (std::exchange(is_flush_posted_, true)) return;
   boost::asio::post(thread_.io, [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired()) return;
     const std::scoped_lock held(mutex_);
     is_flush_posted_ = false;
-    offer_readings();
+    send_readings();
   });
 }
 
@@ -254,10 +251,6 @@ void HeldSeat::connect(ShardId shard) {
                          .lost = [this] { call_ = nullptr; },
                          .fetch_ahead = [this](unsigned depth) { return fetch_for_arrival(depth); }},
                         Carrier::line);
-  hold_ends_.emplace(thread_.io, [this] {
-    const std::scoped_lock lock(mutex_);
-    send_readings();
-  });
   review_.emplace(thread_.io, [this] { review(); }).set(between_reviews);
 }
 
@@ -287,21 +280,9 @@ void HeldSeat::subscribe() {
   call_->set_deadline(common_.options.schedule.deadline);
 }
 
-/// A plan that leaves time to repair a loss has a round trip to spare.
-void HeldSeat::offer_readings() {
-  if (call_ != nullptr && !is_signing_off_ && core_.unsent_bytes() < net::max_piece_bytes) {
-    const Duration now = steady_time();
-    const Duration until = pace_.offer(now, std::min(half_period_, call_->round_trip()));
-    if (until > now) return hold_ends_->set_for(Instant{until});
-  }
-  send_readings();
-}
-
 void HeldSeat::send_readings() {
-  const Duration now = steady_time();
-  pace_.on_sent(now);
-  hold_ends_->cancel();
   if (call_ == nullptr || failure_ || is_closing_) return;
+  const Duration now = steady_time();
   if (now >= report_at_) report(now);
   // The node asks for readings that are overdue.
   for (Bytes& frame = thread_.scratch; frame.clear(), core_.write(frame, tenure_, now);)
@@ -315,7 +296,7 @@ void HeldSeat::on_tick(ByteView frame) {
   if (is_receipt) core_.on_receipt(protocol::saved_in(frame));
   const bool has_commands = !is_receipt && core_.on_commands(frame);
   if (has_commands) has_news_.store(true, std::memory_order_relaxed);
-  if (core_.has_unsent() && !pace_.holds()) send_readings();
+  if (core_.has_unsent()) send_readings();
   if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true)) call_->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();

@@ -6,7 +6,6 @@
 
 #include "client/command_tally.hpp"
 #include "client/hub.hpp"
-#include "client/reading_pace.hpp"
 #include "client/seat_core.hpp"
 #include "tagwarden/client_roamer.hpp"
 
@@ -95,7 +94,6 @@ class HeldSeat : public Dense {
   void connect(ShardId shard);
   void greet();
   void subscribe();
-  void offer_readings();
   void send_readings();
   void on_tick(ByteView frame);
   void on_reply(const protocol::Reply& reply);
@@ -126,9 +124,6 @@ class HeldSeat : public Dense {
   Time tenure_{};
   Tag first_tag_;
   SeatCore core_;
-  ReadingPace pace_;
-  std::optional<Alarm> hold_ends_;
-  Duration half_period_;
   const std::function<void()> on_arrival_;
   CommandTally tally_;
   Duration report_at_ = forever;

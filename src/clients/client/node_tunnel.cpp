@@ -67,10 +67,6 @@ class NodeTunnel::TunnelledCall final : public Call, public Dense {
     return depth == 0;
   }
 
-  [[nodiscard]] Duration round_trip() const override {
-    return state_->line ? state_->line->answer_time() : Duration{};
-  }
-
   void double_next_datagrams() override {
     if (tunnel_->tunnel_) tunnel_->tunnel_->double_next_datagrams();
     if (state_->line) state_->line->double_next_ticks();

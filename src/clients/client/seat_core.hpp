@@ -58,7 +58,6 @@ class SeatCore {
 
   [[nodiscard]] bool was_opened() const { return was_opened_; }
   [[nodiscard]] bool has_unsent() const { return sent_bytes_ < items_.size(); }
-  [[nodiscard]] std::size_t unsent_bytes() const { return items_.size() - sent_bytes_; }
   [[nodiscard]] bool is_saved() const { return items_.empty(); }
   [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
   [[nodiscard]] std::optional<protocol::Cursor> cursor() const { return cursor_; }
