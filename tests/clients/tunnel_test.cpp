@@ -3,6 +3,7 @@
 #include <fstream>
 #include <future>
 
+#include "client/hub.hpp"
 #include "clients/fixture.hpp"
 #include "clients/forwarder.hpp"
 #include "tagwarden/client_task.hpp"
@@ -200,6 +201,39 @@ TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {
     nodes_[node]->signal(SIGCONT);
     await_every_copy();
   }
+}
+
+TEST_F(Tunnels, ATunnelThatWasOnlyIdleIsNotStuckAsSoonAsItsNodeIsSlow) {
+  launch(3);
+  client::Hub hub{addresses_, {.timeout = long_enough}};
+  std::shared_ptr<client::NodeTunnel> tunnel;
+  std::unique_ptr<client::Call> call;
+  std::promise<void> answered;
+  const protocol::Request ping{protocol::GetStatus{.brief = true}};
+  hub.run([&] {
+    tunnel = std::make_shared<client::NodeTunnel>(hub.thread(), hub.topology(), hub.topology().address_of(0),
+                                                  BadRadio{});
+    const auto on_frame = [&](ByteView /*status*/) { answered.set_value(); };
+    call = tunnel->call(0, {on_frame, [](const std::string& /*cause*/) {}}, client::Carrier::courier, {});
+    call->send(ping);
+    tunnel->dial();
+  });
+  answered.get_future().wait();
+  while (hub.run([&] { return call->dead_air(); }) < 4s) std::this_thread::sleep_for(50ms);
+  nodes_[0]->signal(SIGSTOP);
+  const Duration asked_at = boot_time();
+  hub.run([&] {
+    answered = {};
+    call->send(ping);
+  });
+  while (boot_time() - asked_at < client::dead_line && !hub.run([&] { return tunnel->is_stuck(); }))
+    std::this_thread::sleep_for(5ms);
+  EXPECT_GE(boot_time() - asked_at, client::dead_line);
+  hub.run([&] {
+    call.reset();
+    tunnel.reset();
+  });
+  nodes_[0]->signal(SIGCONT);
 }
 
 TEST_F(Tunnels, AClientThatReachesOnlyFollowersIsServed) {

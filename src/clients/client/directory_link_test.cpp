@@ -21,6 +21,13 @@ class FreezingNodes {
 
   [[nodiscard]] Address address() const { return {"127.0.0.1", acceptor_.local_endpoint().port()}; }
 
+  /// Ends its calls, and leaves the later ones to the test.
+  tcp::acceptor hang_up() {
+    calls_.clear();
+    acceptor_.cancel();
+    return std::move(acceptor_);
+  }
+
  private:
   void accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
@@ -52,6 +59,32 @@ TEST(DirectoryLink, HearsOfAStopAlthoughItsNodeFrozeWhileNothingWasAsked) {
                       .shut_out = [] {}}};
   while (!exiting && io.run_one_for(60s) > 0) continue;
   EXPECT_TRUE(exiting);
+}
+
+TEST(DirectoryLink, RestsBetweenRoundsWhileOnlyAProbeWaitsButNotForAQuestion) {
+  boost::asio::io_context io;
+  FreezingNodes nodes{io};
+  bool ready = false;
+  DirectoryLink link{
+      io,
+      {nodes.address()},
+      nullptr,
+      {.ready = [&](const ClockSample&, bool) { ready = true; }, .troubled = [](const std::string&) {}}};
+  while (!ready) io.run_one();
+  link.await_exit(false);
+  tcp::acceptor hanging_up = nodes.hang_up();
+  hanging_up.non_blocking(true);
+  const auto await_call = [&] {
+    for (boost::system::error_code error; hanging_up.accept(error), error; io.run_for(1ms)) link.probe();
+    return steady_now();
+  };
+  const Instant began = steady_now();
+  await_call();
+  EXPECT_GE(await_call() - began, 2s);
+  // A rest is 2 s at least, so these would take over a minute.
+  link.ask(protocol::GetPlan{}, [](const protocol::Answer&) {});
+  const Instant asked = steady_now();
+  for (int calls = 0; calls < 40; ++calls) ASSERT_LT(await_call() - asked, 60s);
 }
 
 }  // namespace

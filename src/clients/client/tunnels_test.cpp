@@ -81,5 +81,22 @@ TEST_F(ReturningNodes, AreDialledInTurnWithTheLikeliestLeaderFirstAndOnlyWhileTh
   EXPECT_THROW(nodes_[2].accept(), boost::system::system_error);
 }
 
+TEST_F(ReturningNodes, ThatOnlyStandByOrHaveNoDeadlinesWaitUntilTheFleetHasItsLeaders) {
+  thread_->run([&] { call_all(); });
+  while (refusals_ < nodes_.size()) std::this_thread::sleep_for(1ms);
+  for (tcp::acceptor& node : nodes_) node.listen();
+  const Instant began = steady_now();
+  thread_->run([&] {
+    tunnels_->note_outage(1);
+    call_all();
+    calls_.erase(1);
+    calls_[3] = tunnels_->call(3, 1, {nullptr, [](const auto&) {}}, Carrier::courier, true);
+  });
+  const tcp::socket leader = nodes_[2].accept();
+  const tcp::socket without_deadlines = nodes_[0].accept();
+  EXPECT_GE(steady_now() - began, 3s);
+  const tcp::socket standing_by = nodes_[3].accept();
+}
+
 }  // namespace
 }  // namespace tw::client
