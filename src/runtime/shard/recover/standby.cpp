@@ -13,6 +13,10 @@ constexpr Duration stay_ready_for = 200ms;
 constexpr Duration rest_when_behind = 1s;
 /// The same, if a step would make this thread's leaders late, or gives another result here.
 constexpr Duration rest_when_unfit = 30s;
+/// A replay mostly waits for memory, which a run of entries fetches once. So entries gather for this long at
+/// most, and only as many as can be replayed in a share of the heir's wait (journal/cold-memory.md).
+constexpr Duration longest_gathering = 40ms;
+constexpr int runs_in_wait = 4;
 
 }  // namespace
 
@@ -58,7 +62,7 @@ bool Standby::poll(Duration now, bool is_first_home) {
 }
 
 void Standby::review_warmth(Duration now) {
-  if (rebuilder_.next() > log_.last()) warm_until_ = now + 2 * heir_wait_;
+  if (rebuilder_.next() > log_.last()) warm_until_ = std::max(now, gathers_until_) + 2 * heir_wait_;
   const bool cold = now >= warm_until_ || !rebuilder_.next();
   if (cold && rebuilder_.is_overtaken()) rest(now + rest_when_behind);
   consensus_.set_ready_to_lead(!is_first_home_ || !hurried_);
@@ -76,9 +80,20 @@ bool Standby::has_entries_to_replay() const {
   return keeps_warm_ && consensus_.is_heir() && rebuilder_.next() <= log_.last();
 }
 
+void Standby::end_run(Duration now) {
+  const Duration covered = std::min(now - std::exchange(run_ended_at_, now), longest_gathering);
+  const Duration took = std::max(std::exchange(run_took_, {}), 1ns);
+  gathers_until_ =
+      now + std::min(covered * (heir_wait_ / runs_in_wait).count() / took.count(), longest_gathering);
+}
+
 Duration Standby::keep_warm(Clock& clock) {
   const Duration began = clock.monotonic();
+  // A leader that has broken its promise may be gone, and the rest of the wait is enough to catch up.
+  const Duration overdue_at = heard_leader_at_ + spec_.heartbeat() / 2 + heir_wait_ / runs_in_wait;
+  if (began < std::min(gathers_until_, overdue_at)) return overdue_at - began;
   if (began < next_portion_at_) return next_portion_at_ - began;
+  gathers_until_ = Duration::min();
   const bool had_begun = rebuilder_.has_read();
   const Duration busy_before = clock.busy();
   const bool more = rebuilder_.replay_through(log_.last(), portion);
@@ -88,6 +103,8 @@ Duration Standby::keep_warm(Clock& clock) {
     rest(now + rest_when_unfit);
     return forever;
   }
+  run_took_ += now - began;
+  if (rebuilder_.next() > log_.last()) end_run(now);
   review_warmth(now);
   if (!more) return forever;
   // Flat out and at real-time priority, a long replay would starve a small host's network.

@@ -21,7 +21,8 @@ class Standby {
         log_(log),
         consensus_(consensus),
         rebuilder_(rebuilder),
-        heard_leader_at_(now) {}
+        heard_leader_at_(now),
+        run_ended_at_(now) {}
 
   void on_leader_heard(Duration now) { heard_leader_at_ = now; }
   void on_leader_suspected(Duration now);
@@ -45,6 +46,7 @@ class Standby {
 
  private:
   void review_warmth(Duration now);
+  void end_run(Duration now);
   void rest(Duration until);
 
   const ShardSpec& spec_;
@@ -62,6 +64,9 @@ class Standby {
   Duration rests_until_ = Duration::min();  // It does not replay as the heir.
   Duration next_portion_at_ = Duration::min();
   Duration warm_until_ = Duration::min();
+  Duration run_ended_at_;  // When it last caught up.
+  Duration run_took_{};    // Its replay since then.
+  Duration gathers_until_ = Duration::min();
 };
 
 }  // namespace tw::shard
