@@ -221,11 +221,8 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   if (state_.voids(federate, failure)) return;
   if (failure) [[unlikely]]
     return quarantine(federate, tag, *failure);
-  if (const Time wait_ended = later_by(tag.time, member.patience()); wait_ended <= now()) [[unlikely]] {
-    // Its latest start may be long past, as with a short `absent_after`, but this limit can still be kept.
-    urgency_.add_step(tag.time, member.patience());
-    if (wait_ended < now() - history::hold_tolerance) waits_.account(federate, tag);
-  }
+  if (later_by(tag.time, member.patience()) < now() - history::hold_tolerance) [[unlikely]]
+    waits_.account(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
@@ -238,7 +235,6 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   tags_.add(tag.time);
   if (stepper_.turn().fired.timers == 0 && Surges::may_surge(member))
     surges_.count_step(federate, tag.time, stepper_.effects().payloads.size());
-  urgency_.add_step(tag.time, std::min(member.latest_start, member.patience()));
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;
@@ -268,6 +264,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   Member& member = state_.members[federate];
   const abi::Effects& effects = stepper_.effects();
   results_ += member.gives_results ? 1 : 0;
+  bool leaves = member.gives_results;
   if (member.vacant) [[unlikely]] {
     for (const history::Dropped& dropped : stepper_.dropped()) note(dropped);
   }
@@ -282,6 +279,12 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
     state_.channels[channel].last_payload =
         recorder_.timed().emit(channel, tag, effects.payload(write), given);
     dispatch_.route(channel, tag, effects.payload(write));
+    leaves = leaves || state_.channels[channel].awaited || state_.channels[channel].subscribed;
+  }
+  if (leaves) {
+    urgency_.add_step(tag.time, member.latest_start);
+    // That may be long past, as with a short `absent_after`, while this limit can still be kept.
+    urgency_.add_step(tag.time, shifted(old_maxwait, member.shift));
   }
   if (member.maxwait < old_maxwait) member.lowered.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
