@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <semaphore.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <deque>
@@ -47,7 +48,8 @@ class Bell {
 };
 
 /// One job runs at a time, on any of the lane's threads. The thread that ran a job goes on to its wait and
-/// then to what follows that, so overlapping wakes no thread unless another job comes meanwhile.
+/// then to what follows that, so overlapping wakes no thread unless another job comes meanwhile. Then it
+/// wakes the one that slept last, whose caches are the warmest.
 class LaneThreads {
  public:
   void start(JobLane lane, const std::function<void(JobLane)>& on_start) {
@@ -78,7 +80,7 @@ class LaneThreads {
 
   void stop() {
     change([&] { stopping_ = true; });
-    for (std::size_t left = threads_.size(); left > 0; --left) changed_.ring();
+    for (Bell& bell : bells_) bell.ring();
     for (std::thread& thread : threads_) thread.join();
   }
 
@@ -95,24 +97,29 @@ class LaneThreads {
   };
 
   void add_thread() {
-    threads_.emplace_back([this] {
+    threads_.emplace_back([this, &bell = bells_.emplace_back()] {
       pthread_setname_np(pthread_self(), thread_names[static_cast<std::size_t>(lane_)]);
       if (on_start_) on_start_(lane_);
-      serve();
+      serve(bell);
     });
   }
 
   template <class Change>
   void change(Change make) {
-    {
-      const std::lock_guard lock{mutex_};
-      make();
-      if (runs_job_) return;  // That thread looks again when it is done.
-    }
-    changed_.ring();
+    Lock lock{mutex_};
+    make();
+    unlock_and_wake(lock, !runs_job_);  // That thread looks again when it is done.
   }
 
-  void serve() {
+  /// If none sleeps, the first to be done looks for work.
+  void unlock_and_wake(Lock& lock, bool is_needed) {
+    Bell* const sleeper = is_needed && !sleepers_.empty() ? sleepers_.back() : nullptr;
+    if (sleeper != nullptr) sleepers_.pop_back();
+    lock.unlock();
+    if (sleeper != nullptr) sleeper->ring();
+  }
+
+  void serve(Bell& bell) {
     for (Lock lock{mutex_}; !stopping_ || lane_ == JobLane::sync;) {
       for (; !paused_.empty() && paused_.front().until <= Clock::now(); paused_.pop_front())
         jobs_.push_back(std::move(paused_.front().job));
@@ -123,7 +130,9 @@ class LaneThreads {
       } else if (stopping_) {
         return;
       } else {
-        changed_.wait(lock, paused_.empty() ? std::nullopt : std::optional{paused_.front().until});
+        sleepers_.push_back(&bell);
+        bell.wait(lock, paused_.empty() ? std::nullopt : std::optional{paused_.front().until});
+        std::erase(sleepers_, &bell);
       }
     }
   }
@@ -141,9 +150,7 @@ class LaneThreads {
   void run_wait(Lock& lock) {
     Wait next = std::move(waits_.front());
     waits_.pop_front();
-    const bool leaves_work = !jobs_.empty() || !waits_.empty();
-    lock.unlock();
-    if (leaves_work) changed_.ring();
+    unlock_and_wake(lock, !jobs_.empty() || !waits_.empty());
     std::exchange(next.wait, {})();
     lock.lock();
     --unfinished_waits_;
@@ -153,7 +160,8 @@ class LaneThreads {
   JobLane lane_{};
   std::function<void(JobLane)> on_start_;
   InheritingMutex mutex_;
-  Bell changed_;
+  std::deque<Bell> bells_;  // One for each thread.
+  std::vector<Bell*> sleepers_;
   std::deque<Job> jobs_;
   std::deque<Paused> paused_;
   std::deque<Wait> waits_;  // Not begun yet.

@@ -1,5 +1,7 @@
 #include "node/stored_copies.hpp"
 
+#include <sched.h>
+
 #include <thread>
 
 #include "node/black_box.hpp"
@@ -20,6 +22,15 @@ containment::KeptLog as_of(const storage::Log& log, Index synced) {
 /// The folder is opened by its path, where somebody may have put a backup meanwhile.
 bool is_as_left(const storage::Log& log, containment::KeptLog left) {
   return log.first() <= left.synced + 1 && left.synced <= log.last() && as_of(log, left.synced) == left;
+}
+
+/// A thread that outranks others takes its last processor from one of them, even while more are idle, and
+/// that one goes on with cold caches. Among many processors one is soon free (journal/cold-memory.md).
+os::Priority priority_of_syncs() {
+  constexpr int many_processors = 8;
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return CPU_COUNT(&allowed) >= many_processors ? os::Priority::worker : os::Priority::sync;
 }
 
 }  // namespace
@@ -51,7 +62,7 @@ folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) const {
                                 id = spec.id](storage::JobLane lane) {
     const bool syncs = lane == storage::JobLane::sync;
     ::pthread_setname_np(::pthread_self(), fmt::format("{} {}", syncs ? "sync" : "disk", id).c_str());
-    if (realtime && syncs) os::set_priority(os::Priority::sync);
+    if (realtime && syncs) os::set_priority(priority_of_syncs());
     // Reserving a segment can take tens of milliseconds, and a node's logs tend to need one together.
     constexpr int tidy_niceness = 10;
     if (lane == storage::JobLane::tidy) os::make_nicer(tidy_niceness);
