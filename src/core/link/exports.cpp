@@ -44,6 +44,7 @@ Exports::Exports(const ShardSpec& shard, Term term, Epoch epoch, Time newest,
       tenure_{term},
       taking_(shard.outbound.size()),
       first_route_(shard.own_channels() + 1),
+      is_exported_(shard.own_channels()),
       released_(epoch - 1),
       newest_(newest),
       marks_{{released_, newest}} {
@@ -58,6 +59,7 @@ Exports::Exports(const ShardSpec& shard, Term term, Epoch epoch, Time newest,
     const std::vector<Channel>& channels = shard.outbound[link].channels;
     for (std::uint32_t position = 0; position < channels.size(); ++position) {
       routes_[--first_route_[channels[position]]] = {link, position};
+      is_exported_[channels[position]] = true;
     }
   }
 }

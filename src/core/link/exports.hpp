@@ -57,6 +57,7 @@ class Exports {
   };
 
   [[nodiscard]] std::span<const Route> routes(Channel channel) const {
+    if (!is_exported_[channel]) return {};
     return std::span{routes_}.subspan(first_route_[channel],
                                       first_route_[channel + 1] - first_route_[channel]);
   }
@@ -79,6 +80,7 @@ class Exports {
   std::vector<Taking> taking_;  // By link, while an entry is served.
   std::vector<Route> routes_;
   std::vector<std::uint32_t> first_route_;
+  std::vector<bool> is_exported_;  // Few are, and this is small enough to stay in the cache.
   Index released_;
   Time newest_;
   std::deque<Mark> marks_;  // Of the last few seconds.

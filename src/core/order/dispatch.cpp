@@ -1,6 +1,7 @@
 #include "order/dispatch.hpp"
 
 #include "order/binding.hpp"
+#include "order/scout.hpp"
 #include "order/tenure.hpp"
 
 namespace tw::order {
@@ -56,8 +57,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   Shipment fresh{state_.pool, recorder_.logged_time(), payload};
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};
   for (const Reader& reader : state.readers) {
-    constexpr std::ptrdiff_t lead = 8;
-    if (state.readers.data() + state.readers.size() - &reader > lead) prefetch<2>((&reader + lead)->input);
+    fetch_later_reader(state_, state.readers, reader, false);
     const Tag due = reader.delay.apply(tag);
     if (due < reader.input->known && passes_by(state_, reader, tag)) [[unlikely]] {
       const Member& member = state_.members[reader.federate];

@@ -33,8 +33,7 @@ IngressPorts::IngressPorts(State& state, Recorder& recorder, Agenda& agenda, Cal
   for (std::uint32_t port = 0; port < state.members.size(); ++port) {
     Member& member = state.members[port];
     if (member.type->kind != abi::Kind::ingress) continue;
-    if (!state.spec.federates[port].ingress.client_tags)
-      member.floor = std::max(member.floor, Tag{state.ceiling});
+    if (!member.client_tags) member.floor = std::max(member.floor, Tag{state.ceiling});
     review_follower(port);
   }
   if (state.pools.has_seats()) renew_at_ = recorder.now();
@@ -42,9 +41,8 @@ IngressPorts::IngressPorts(State& state, Recorder& recorder, Agenda& agenda, Cal
 
 bool IngressPorts::follows_ceiling(std::uint32_t port) const {
   const Member& member = state_.members[port];
-  const IngressSpec& ingress = state_.spec.federates[port].ingress;
   const bool has_presence = member.outputs.size() > presence_output;
-  return !member.ended && (member.vacant || (has_presence && ingress.client_tags && !ingress.presence_waits));
+  return !member.ended && (member.vacant || (has_presence && member.client_tags && !member.presence_waits));
 }
 
 void IngressPorts::review_follower(std::uint32_t port) {
@@ -69,9 +67,8 @@ void IngressPorts::raise_ceiling() {
 
 void IngressPorts::visit(std::uint32_t port) {
   Member& member = state_.members[port];
-  const IngressSpec& ingress = state_.spec.federates[port].ingress;
   const Time now = recorder_.now();
-  if (!ingress.client_tags && !member.ended && !member.vacant) {
+  if (!member.client_tags && !member.ended && !member.vacant) {
     member.floor = std::max(member.floor, Tag{now + 1ns});
     if (member.floor > Tag{state_.ceiling} && member.floor.time <= now + most_ceiling_lead) {
       // A sign-on or a takeover puts the floor at the ceiling, and must not add a lead each time.
@@ -79,7 +76,7 @@ void IngressPorts::visit(std::uint32_t port) {
       recorder_.timed().note(history::Ceiling{state_.ceiling});
     }
     // On a grid, so that a timer on the same grid finds the port known as soon as it is due.
-    const Duration period = ingress.progress_every;
+    const Duration period = state_.spec.federates[port].ingress.progress_every;
     wakes_.set(port, std::max(now, Time{}) / period * period + (now < Time{} ? 0ns : period));
   }
   Tag promised = member.ended ? Tag::never() : member.floor;
@@ -98,7 +95,7 @@ Tag IngressPorts::next_tag(std::uint32_t port) const {
   const Member& member = state_.members[port];
   if (member.ended) return Tag::never();
   if (member.vacant) return std::max({member.floor, Tag{state_.ceiling}, Tag{recorder_.now()}});
-  if (state_.spec.federates[port].ingress.client_tags) return member.floor;
+  if (member.client_tags) return member.floor;
   const bool crowded = member.floor.microstep >= most_stamps_at_one_time;
   return std::max(crowded ? Tag{member.floor.time + 1ns} : member.floor, Tag{recorder_.now()});
 }

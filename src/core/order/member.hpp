@@ -22,7 +22,7 @@
 namespace tw::order {
 
 /// The receiving end of one connection.
-struct Input {
+struct alignas(cache_line_bytes) Input {
   Tag known;  // Nothing more can be processed before this tag: the sender has promised so, or it timed out.
   MessageQueue queue;
   Tag timed_out_until;
@@ -143,6 +143,11 @@ struct alignas(cache_line_bytes) Member {
   bool awaits_settings = false;  // It is in the shard's SettingsHold.
   bool may_switch = false;       // It has no instance, or its schedule has another binding.
   bool awaits_code = false;      // Its next tag belongs to a module that is not at hand.
+  // These four repeat the plan and its tenure, which are far away in memory.
+  bool is_in_pool = false;
+  bool is_in_epilogue = false;  // Or its last tenure ended with one.
+  bool client_tags = false;
+  bool presence_waits = false;
   FederateId id = 0;
   std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "tagwarden/bytes.hpp"
@@ -25,6 +26,7 @@ class PayloadPool {
     [[nodiscard]] const std::uint8_t* payload() const {
       return reinterpret_cast<const std::uint8_t*>(this + 1);
     }
+    [[nodiscard]] std::uint8_t* payload() { return reinterpret_cast<std::uint8_t*>(this + 1); }
     void hold() const { ++page->holds; }
     void let_go() const { page->let_go(); }
   };
@@ -37,12 +39,15 @@ class PayloadPool {
 
   /// Null if it is too large, or there is no room. Unless it is held, it lasts until the next call.
   const Item* put(Time arrived, ByteView payload) {
-    const std::size_t bytes = (sizeof(Item) + payload.size() + alignof(Item) - 1) & -alignof(Item);
+    Item* const item = allot(arrived, payload.size());
+    if (item != nullptr && !payload.empty()) std::memcpy(item->payload(), payload.data(), payload.size());
+    return item;
+  }
+  /// The same for a payload that the caller writes.
+  Item* allot(Time arrived, std::size_t payload_bytes) {
+    const std::size_t bytes = (sizeof(Item) + payload_bytes + alignof(Item) - 1) & -alignof(Item);
     if (used_ + bytes > page_bytes && !turn_page(bytes)) return nullptr;
-    std::uint8_t* place = open_->bytes.data() + used_;
-    used_ += bytes;
-    if (!payload.empty()) std::memcpy(place + sizeof(Item), payload.data(), payload.size());
-    return new (place) Item{open_, arrived};
+    return new (open_->bytes.data() + std::exchange(used_, used_ + bytes)) Item{open_, arrived};
   }
 
  private:

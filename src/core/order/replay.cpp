@@ -147,6 +147,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   if (state.feeds_sink) state_.anchors.mark(channel, tag.time, now_);
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
+    fetch_later_reader(state_, state.readers, reader, true);
     Member& member = state_.members[reader.federate];
     if (member.health == Health::dormant || passes_by(state_, reader, tag)) continue;
     Input& input = *reader.input;

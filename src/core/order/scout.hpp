@@ -50,6 +50,20 @@ std::span<const Reader> fetch_for_messages(const State& state, const auto& with_
   return first_few(channel->readers);
 }
 
+/// For a channel with many readers. A leader looks at a reader's member only if its seat is vacant.
+inline void fetch_later_reader(const State& state, std::span<const Reader> readers, const Reader& reader,
+                               bool every_member) {
+  constexpr std::size_t lead = 6;
+  const auto position = static_cast<std::size_t>(&reader - readers.data());
+  if (position + 2 * lead < readers.size()) prefetch<2>(readers[position + 2 * lead].input);
+  if (position + lead >= readers.size()) return;
+  const Reader& nearer = readers[position + lead];
+  if (!every_member && nearer.input->known != Tag::never()) return;
+  const Member& member = state.members[nearer.federate];
+  prefetch<2>(&member);
+  if (state.pools.has_seats()) prefetch(&member.vacated_at);
+}
+
 /// Follows a batch's records, ahead of their replay.
 class BatchScout {
  public:

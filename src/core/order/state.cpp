@@ -115,9 +115,13 @@ void State::add_member(const FederateSpec& federate) {
   member.id = federate.id;
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
+  member.is_in_pool = federate.is_in_pool();
+  member.client_tags = federate.ingress.client_tags;
+  member.presence_waits = federate.ingress.presence_waits;
   has_leeway |= federate.maxwait.leeway > Duration{};
   member.gives_results = member.type->kind == abi::Kind::sink || federate.budget != none;
 
+  static constexpr Rhythm any_tag;  // One for all, which stays in the cache.
   const std::size_t first_input = inputs_.size();
   for (const InputSpec& input : federate.inputs) {
     inputs_.push_back({.known = input.delay.apply({}),
@@ -126,7 +130,7 @@ void State::add_member(const FederateSpec& federate) {
                        .reply = (member.type->reply_inputs & abi::bit(input.port)) != 0,
                        .channel = input.channel,
                        .absent_after = input.absent_after,
-                       .rhythm = &input.rhythm});
+                       .rhythm = input.rhythm.period > Duration{} ? &input.rhythm : &any_tag});
   }
   member.inputs = added_since(inputs_, first_input);
   set_latest_start(member, federate.latest_start);

@@ -15,18 +15,16 @@ Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
 }
 
 bool is_closed_for_epilogue(const State& state, std::uint32_t federate, const Input& input) {
-  return state.members[federate].is_leaving() && state.tenures.at(federate).is_epilogue &&
+  return state.members[federate].is_leaving() && state.members[federate].is_in_epilogue &&
          !state.pools.is_seat_mate(state.channels[input.channel].writer, federate);
 }
 
 /// An epilogue reads nothing from outside its seat, so for such an input the vacancy began before it.
 Tag vacated_at(const State& state, std::uint32_t federate, const Input& input) {
   const Member& member = state.members[federate];
-  if (!member.vacant && !is_closed_for_epilogue(state, federate, input)) return member.vacated_at;
-  const history::Tenure& tenure = state.tenures.at(federate);
-  return tenure.is_epilogue && !state.pools.is_seat_mate(state.channels[input.channel].writer, federate)
-             ? tenure.last_held()
-             : member.vacated_at;
+  const bool ended_early = member.is_in_epilogue && (member.vacant || member.is_leaving()) &&
+                           !state.pools.is_seat_mate(state.channels[input.channel].writer, federate);
+  return ended_early ? state.tenures.at(federate).last_held() : member.vacated_at;
 }
 
 history::SeatInbox inbox_of(const State& state, std::uint32_t federate, const Input& input) {
@@ -54,7 +52,7 @@ void add_drop(std::vector<history::Dropped>& dropped, const State& state, std::u
 
 /// For a message that passes by.
 void count_if_spare(State& state, std::uint32_t federate, Tag due) {
-  if (state.spec.federates[federate].is_in_pool()) return;
+  if (state.members[federate].is_in_pool) return;
   history::Missed& missed = state.members[federate].missed;
   if (missed.count == 0) state.spares_that_miss.push_back(federate);
   missed.add(due);
@@ -138,6 +136,7 @@ std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& 
   // By now the seat's federates have dropped all that they sent each other in the epilogue.
   if (latest.is_epilogue && tenure.is_on()) member.vacated_at = tenure.last_before;
   latest = tenure;
+  member.is_in_epilogue = tenure.is_epilogue;
   if (member.type->kind == abi::Kind::ingress) {
     member.vacant = !tenure.is_on();
     member.floor = std::max(member.floor, tenure.floor());
@@ -160,6 +159,7 @@ void restore_tenure(State& state, const history::Snapshot& snapshot) {
   if (!snapshot.tenure) return;
   Member& member = state.members[snapshot.federate];
   const history::Tenure& tenure = state.tenures[snapshot.federate] = *snapshot.tenure;
+  member.is_in_epilogue = tenure.is_epilogue;
   if (snapshot.is_vacant()) {
     vacate(state, snapshot.federate);
     return;

@@ -156,7 +156,7 @@ bool Waits::is_runnable(std::uint32_t sender, Tag event, Time heard) {
   const Member& upstream = state_.members[sender];
   if (upstream.type->kind == abi::Kind::ingress) {
     // Such a port announces its silence now and then, but can do so at any time.
-    const bool by_clock = upstream.vacant || !state_.spec.federates[sender].ingress.client_tags;
+    const bool by_clock = upstream.vacant || !upstream.client_tags;
     if (by_clock && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
   }
   unexplored_.push_back(sender);

@@ -48,7 +48,7 @@ skew::ClockWatch& HostClock::wound_watch() {
     const bool stepped = abs(setting_ - std::clamp(setting_, wall - after, wall - before)) > simultaneous;
     const bool exact = after - before < simultaneous;
     if (stepped && !exact && tries_left > 0) continue;
-    watch_.set_time(after);
+    watch_.set_time(wound_at_ = after);
     if (stepped || exact) setting_ = wall - after;
     if (stepped) read_boot_clock();
     stepped ? steer(after) : watch_.set_setting(setting_, correction_);

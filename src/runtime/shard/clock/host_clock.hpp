@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
+#include "history/batch.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::shard {
@@ -40,6 +41,10 @@ class HostClock final : public Clock {
   [[nodiscard]] const skew::ClockWatch& watch() const { return watch_; }
   /// The same, once it has been told the time.
   skew::ClockWatch& wound_watch();
+  /// For a run of frames, which need not each know the time exactly.
+  void keep_watch_wound() {
+    if (clock_.monotonic() - wound_at_ >= history::clock_grain) wound_watch();
+  }
   /// Call at each poll. `leads` says whether this worker leads any shard.
   std::vector<skew::Alarm> review(bool leads);
   /// A shard that has got as far as `logged` is about to be led here.
@@ -71,6 +76,7 @@ class HostClock final : public Clock {
   skew::NodeClock& node_;
   Time read_;         // From the wall clock.
   Duration setting_;  // The wall clock less the steady one.
+  Duration wound_at_ = Duration::min() / 2;
   Duration correction_{};
   Time mark_;
   Duration steady_at_mark_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 #include "history/subscribers.hpp"
 
 namespace tw::shard {
@@ -29,16 +30,15 @@ void renumber(std::vector<OfReader>& records, const std::map<std::uint32_t, std:
   std::ranges::sort(records, {}, &OfReader::reader);
 }
 
-/// Returns the place after it, which is the best `guess` for the next: a gateway goes through its ports in
-/// order.
-std::size_t add_count(std::vector<history::PortCount>& ports, std::size_t guess,
-                      const history::PortCount& more) {
+/// It moves `guess` to the place after it, since a gateway goes through its ports in order.
+history::PortCount& count_of(std::vector<history::PortCount>& ports, std::size_t& guess,
+                             std::uint32_t federate) {
   auto port = ports.begin() + static_cast<std::ptrdiff_t>(guess);
-  const auto is_found = [&] { return port != ports.end() && port->federate == more.federate; };
-  if (!is_found()) port = std::ranges::lower_bound(ports, more.federate, {}, &history::PortCount::federate);
-  if (!is_found()) port = ports.insert(port, {more.federate});
-  port->add(more);
-  return port + 1 - ports.begin();
+  const auto is_found = [&] { return port != ports.end() && port->federate == federate; };
+  if (!is_found()) port = std::ranges::lower_bound(ports, federate, {}, &history::PortCount::federate);
+  if (!is_found()) port = ports.insert(port, {federate});
+  guess = port + 1 - ports.begin();
+  return *port;
 }
 
 }  // namespace
@@ -217,7 +217,7 @@ void Tables::apply(const history::Session& session) {
   known.birth = session.birth;
   known.shards.insert(known.shards.end(), session.shards.begin(), session.shards.end());
   std::size_t next = 0;
-  for (const history::PortCount& more : session.ports) next = add_count(known.ports, next, more);
+  for (const history::PortCount& more : session.ports) count_of(known.ports, next, more.federate).add(more);
   shares.add(known);
 }
 
@@ -225,6 +225,10 @@ void Tables::apply(const history::Published& more) {
   const auto found = numbered_sessions.find(more.session);
   if (found == numbered_sessions.end()) return;
   history::Session& known = *found->second;
+  // The search would meet these one after the other.
+  for (const history::PortCount& port :
+       std::span{known.ports}.first(std::min<std::size_t>(known.ports.size(), 8)))
+    prefetch<2>(&port);
   const bool may_become_lasting = known.saved == 0;
   if (may_become_lasting) shares.remove(known);
   known.saved += more.items;
@@ -232,11 +236,11 @@ void Tables::apply(const history::Published& more) {
   const std::size_t ports = known.ports.size();
   std::size_t next = 0;
   for (const auto& [federate, messages, declarations] : more.ports) {
-    next = add_count(known.ports, next,
-                     {.federate = federate,
-                      .items = std::uint64_t{messages} + declarations,
-                      .messages = messages,
-                      .declarations = declarations});
+    count_of(known.ports, next, federate)
+        .add({.federate = federate,
+              .items = std::uint64_t{messages} + declarations,
+              .messages = messages,
+              .declarations = declarations});
   }
   if (known.ports.size() > ports) shares.add_places(known.owner, known.ports.size() - ports);
 }

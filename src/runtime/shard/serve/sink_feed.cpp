@@ -35,9 +35,9 @@ SinkFeed::SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables
     const history::Cursor cursor = std::max(place.cursor, {tables.sinks_done + 1});
     if (cursor.index < next_) retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag};
   }
-  for (const FederateSpec& federate : parts.spec.federates) {
-    reports_steps_.push_back(federate.budget != none &&
-                             parts.spec.types[federate.type].kind != abi::Kind::sink);
+  for (const order::Member& member : state.members) {
+    reports_steps_.push_back(member.gives_results && member.type->kind != abi::Kind::sink);
+    has_second_phase_.push_back(member.type->reply_inputs != 0);
   }
   uncommitted_totals_.emplace_back(parts.gate.open_index(), tables.totals.all());
 }
@@ -151,16 +151,15 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
   effects_.clear();
   Observer& observer = parts_.observer;
   Totals& totals = tables_.totals;
+  const Time released_at = observer.release_time();
   history::scan_batch(
       *entry.payload,
       Overloaded{
           [&](const history::Effect& effect) { effects_.push_back(effect); },
           [&](const history::Step& step) {
             lateness_.count(step);
-            if (!reports_steps_[step.federate]) return;
-            const bool has_second_phase = state_.members[step.federate].type->reply_inputs != 0;
-            if (step.second_phase == has_second_phase)
-              observer.released(parts_.spec, step.federate, step.tag, observer.release_time(), totals);
+            if (reports_steps_[step.federate] && step.second_phase == has_second_phase_[step.federate])
+              observer.released(parts_.spec, step.federate, step.tag, released_at, totals);
           },
           [&](const history::Timeout& timeout) {
             lateness_.count(timeout);

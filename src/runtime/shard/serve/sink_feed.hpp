@@ -88,6 +88,7 @@ class SinkFeed {
   Time served_at_{};
   std::vector<history::Binding> opened_with_;
   std::vector<bool> reports_steps_;
+  std::vector<bool> has_second_phase_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
   Index next_;

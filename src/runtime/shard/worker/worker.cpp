@@ -169,7 +169,7 @@ void Worker::on_peer_lost(WorkerAddress peer) {
 }
 
 void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit) {
-  clock_.wound_watch();
+  clock_.keep_watch_wound();
   if (!replicas_.contains(shard)) return reply(network_, client, protocol::NotLeader{});
   replicas_.at(shard)->on_client_frame(client, frame, permit);
 }
