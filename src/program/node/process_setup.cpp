@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <malloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <memory>
 
 #include "base/error.hpp"
 #include "os/descriptor_table.hpp"
@@ -17,13 +19,19 @@
 namespace tw::node {
 namespace {
 
+constexpr int heap_bytes = 64 << 20;
+
+/// That limit counts unused pages too.
+bool is_data_limited() {
+  rlimit data{};
+  ::getrlimit(RLIMIT_DATA, &data);
+  return data.rlim_cur != RLIM_INFINITY;
+}
+
 /// Growing a heap takes a lock on the whole address space, which a starved thread of normal priority may hold
 /// for most of a second. So each heap is mapped whole. Its pages still come only as they are used.
 void map_heaps_whole() {
-  constexpr int heap_bytes = 64 << 20;
-  rlimit data{};
-  ::getrlimit(RLIMIT_DATA, &data);
-  if (data.rlim_cur != RLIM_INFINITY) return;  // That limit counts unused pages too.
+  if (is_data_limited()) return;
   ::mallopt(M_TOP_PAD, heap_bytes);
   ::mallopt(M_MMAP_THRESHOLD, heap_bytes / 2);
 }
@@ -48,6 +56,18 @@ void prepare_process(const Options& options) {
   ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
   os::withhold_from_forks(*options.status_fd);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
+void back_heap_with_huge_pages(std::size_t bytes) {
+  constexpr std::size_t page_bytes = std::size_t{2} << 20U;
+  // A larger block would get a mapping of its own, which ends with it.
+  std::size_t left = std::min<std::size_t>(bytes, heap_bytes / 2 - page_bytes);
+  if (left < 2 * page_bytes || is_data_limited()) return;
+  const auto block = std::make_unique_for_overwrite<std::byte[]>(left);  // NOLINT(*-avoid-c-arrays)
+  void* first = block.get();
+  std::align(page_bytes, page_bytes, first, left);
+  left -= left % page_bytes;
+  if (::madvise(first, left, MADV_HUGEPAGE) == 0) ::madvise(first, left, MADV_POPULATE_WRITE);
 }
 
 Options with_absolute_paths(Options options) {

@@ -6,6 +6,7 @@
 #include "model/node_map.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
+#include "node/process_setup.hpp"
 #include "os/locale.hpp"
 #include "os/priority.hpp"
 #include "storage/file_shelf.hpp"
@@ -21,6 +22,16 @@ const Time process_started = os::wall_time();
 std::uint32_t position_in(const ShardSpec& shard, FederateId id) {
   const auto found = std::ranges::find(shard.federates, id, &FederateSpec::id);
   return found == shard.federates.end() ? none : static_cast<std::uint32_t>(found - shard.federates.begin());
+}
+
+/// About what a thread's ticks go through, with the entries that its logs keep at hand. On small pages, most
+/// of its misses of the cache would miss the page tables too (journal/cold-memory.md).
+std::size_t busy_bytes_of(const StoredCopies& copies) {
+  constexpr std::size_t bytes_per_federate = std::size_t{16} << 10U;
+  std::size_t federates = 0;
+  for (const auto& [id, copy] : copies.all())
+    federates += copy.spec->realtime ? copy.spec->federates.size() : 0;
+  return federates * bytes_per_federate;
 }
 
 }  // namespace
@@ -179,6 +190,7 @@ void WorkerThread::run() {
   std::optional<std::string> failure;
   const containment::Containment::Guard guard{around_.containment, false, [this] { loop_.wake(); }};
   try {
+    back_heap_with_huge_pages(busy_bytes_of(copies_));
     witness_.start();
     for (const auto& [id, copy] : copies_.all()) add(copy);
     around_.overseer.worker_ready();
