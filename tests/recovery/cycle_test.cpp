@@ -140,6 +140,18 @@ TEST_F(Cycles, WorkThatCanStillAffordTheCycleMakesNoEntryOfItsOwn) {
   EXPECT_LT(longest_lag("adder"), 31ms);
 }
 
+TEST_F(Cycles, NorDoesPressingWorkThatStaysInTheShard) {
+  sim::Cluster& cluster = start(R"(
+    federate.sensor = { type = "Counter", timers.tick.period = "2ms", pin = 1 }
+    federate.filter = { type = "Adder", maxwait = "25ms", pin = 0 }
+    federate.adder = { type = "Adder", pin = 0 }
+    budget.sum = { federates = "adder", within = "80ms" }
+    connect = [{ from = "sensor.count", to = "filter.count" },
+               { from = "filter.sum", to = "adder.count", together = true }])");
+  cluster.set_lag("sensor", 24ms);
+  EXPECT_LT(entries_in_100_ms(), 42U);
+}
+
 class SharedTicks : public Cycles {
  protected:
   /// Node 0 has ten ticks at each multiple of 10 ms, and a message from node 1 every 2 ms.

@@ -168,5 +168,66 @@ TEST_F(HotHeir, DoesNotQuarantineAFederateThatOnceReplayedDifferently) {
   relay.expect_exact(6s, 601);
 }
 
+struct Toiler : Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  static inline Duration cost{};
+  static inline std::map<std::uint64_t, int> runs;  // By tick.
+  Timer tick{this, "tick", {.period = 2ms}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state) {
+      sim::Host::spend(cost);
+      ++runs[++state.ticks];
+    });
+  }
+};
+
+class HeirsReplay : public testing::Test {
+ protected:
+  void start(Duration cost) {
+    Toiler::cost = cost;
+    Toiler::runs.clear();
+    cluster.start_all();
+    cluster.run_until(2s);
+  }
+
+  /// The ticks that the leader has run, and the heir has not.
+  static std::ptrdiff_t backlog() {
+    return std::ranges::count_if(Toiler::runs,
+                                 [](const auto& each) { return each.first > 900 && each.second == 1; });
+  }
+  std::ptrdiff_t largest_backlog() {
+    std::ptrdiff_t largest = 0;
+    for (; cluster.now() < 2200ms; cluster.run_for(1ms)) largest = std::max(largest, backlog());
+    return largest;
+  }
+
+  sim::Cluster cluster{R"(federate.toiler.type = "Toiler"
+                          budget.soon = { federates = "toiler", within = "40ms" })",
+                       catalog_of<Toiler>(), 3, 3};
+};
+
+TEST_F(HeirsReplay, GoesInRuns) {
+  start(10us);
+  EXPECT_THAT(largest_backlog(), testing::AllOf(testing::Ge(15), testing::Le(25)));
+}
+
+TEST_F(HeirsReplay, HasShorterRunsIfStepsAreSlow) {
+  start(900us);
+  EXPECT_LE(largest_backlog(), 12);
+}
+
+TEST_F(HeirsReplay, CatchesUpWithASilentLeaderBeforeItsWaitIsOver) {
+  start(10us);
+  const ShardId shard = cluster.find("toiler").shard;
+  const std::optional<NodeId> home = cluster.leader_of(shard);
+  for (int left = 50; left > 0 && backlog() < 4; --left) cluster.run_for(1ms);
+  cluster.host(home.value()).pause();
+  cluster.run_for(16ms);
+  EXPECT_LE(backlog(), 1);
+}
+
 }  // namespace
 }  // namespace tw::recovery

@@ -111,10 +111,11 @@ struct CountedTicker : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 10ms}};
 
+  static inline Time counted_from{};
   static inline int runs = 0;
 
   void declare(Reactions<State>& react) const {
-    react.on(tick).run([](State& /*state*/) { ++runs; });
+    react.on(tick).run([](State& /*state*/, Tag now) { runs += now.time >= counted_from ? 1 : 0; });
   }
 };
 
@@ -129,6 +130,7 @@ TEST(ReplayOnACrowdedHost, DoesNotBeginAtEachSilenceOfTheLeader) {
   for (const NodeId node : {0, 1, 2})
     cluster.host(node).post_to_all([](shard::Worker& worker) { worker.set_crowded(true); });
   cluster.run_for(100ms);
+  CountedTicker::counted_from = cluster.now();
   CountedTicker::runs = 0;
   for (int silence = 0; silence < 5; ++silence) {
     cluster.host(leader).pause();

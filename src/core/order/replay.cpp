@@ -149,7 +149,8 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   for (const Reader& reader : state.readers) {
     fetch_later_reader(state_, state.readers, reader, true);
     Member& member = state_.members[reader.federate];
-    if (member.health == Health::dormant || passes_by(state_, reader, tag)) continue;
+    if (member.health == Health::dormant || (!state_.tenures.empty() && passes_by(state_, reader, tag)))
+      continue;
     Input& input = *reader.input;
     const Tag due = reader.delay.apply(tag);
     if (due < member.closed_until(input)) [[unlikely]] {
