@@ -4,6 +4,7 @@ project(Tagwarden VERSION 0.5.0 LANGUAGES C CXX)
 option(TAGWARDEN_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(TAGWARDEN_PYTHON "Build the Python package" ${PROJECT_IS_TOP_LEVEL})
 option(TAGWARDEN_UNITY "Compile each library's files in groups" ON)
+option(TAGWARDEN_ONLY_C "Build nothing but the client for C, as for another architecture" OFF)
 option(TAGWARDEN_FUZZ "Build the fuzzer, which needs Clang" OFF)
 set(TAGWARDEN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
@@ -23,6 +24,16 @@ target_compile_options(tagwarden_sdk INTERFACE -ffp-contract=off -fsigned-char)
 # Without it a large local array could reach past the guard at the end of its stack, unnoticed.
 target_compile_options(tagwarden_sdk INTERFACE -fstack-clash-protection)
 target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
+
+if(TAGWARDEN_ONLY_C)
+  foreach(folder common/base common/model common/module common/os copies/storage core/history core/skew network/courier
+                 network/framing network/trust runtime/protocol clients/client clients/c)
+    add_subdirectory(src/${folder})
+  endforeach()
+  include(cmake/LibraryForC.cmake)
+  add_subdirectory(packaging)
+  return()
+endif()
 
 # `tagwarden new` looks for it beside bin/.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/tagwarden)

@@ -52,6 +52,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Signing off](signing-off.md) | How does billing go on while a vehicle is switched off, and still never see half a picture? |
 | [Seeing a fleet](fleet-view.md) | Why was a terminal with every vehicle off healthy, and who was late? |
 | [The spool](spool.md) | How is a move billed once, through a reboot, a new seat and a restore? |
+| [The client for C](c-interface.md) | Who encodes a C program's messages, and what does that cost? |
 | [Seats and pools](seats.md) | How can vehicles come, go and cross zones with no change of wiring? |
 | [The field port, and roaming](field-port.md) | How does a vehicle cross a border, and how are its decisions counted? |
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |

@@ -35,3 +35,10 @@ That run named 17 tests, on a host that was slower than ours. It kept the output
 So arranged, all 1,614 real-time tests passed under the thread sanitizer on 14 cores that compilers shared, at a load of 100 to 150. That is a better trial than a whole run on a quiet machine, which had passed.
 
 The cost is that CI no longer runs whole clusters on a real disk, apart from the known issues' tests. `./dev test` still does.
+
+## A ratio of two costs
+
+`SinksThatHaveFailedShareOnePassOverTheLog` compared two spans of its thread's time, with a limit of 16 times. It had been steadied three times, and on a crowded host it still came to 19. A thread's time is no measure of work while others empty its caches.
+It now counts the log's reads, with the same limit. They are 3,764 against 463 in calm, in every run, and 272,193 if each sink reads alone.
+
+`python.loading_test` ran its 41 cases in turn, and passed its limit of 600 s beside eight builds. The five longest Python suites now run case by case.

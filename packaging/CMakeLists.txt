@@ -28,6 +28,21 @@ function(tagwarden_package component package section description)
   install(FILES debian/copyright ${changelog}.gz DESTINATION share/doc/${package} COMPONENT ${component})
 endfunction()
 
+tagwarden_package(c libtagwarden-c1 libs "The client alone, for programs in C and in languages that call it.")
+set(CPACK_DEBIAN_C_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers ${CMAKE_CURRENT_BINARY_DIR}/c/shlibs)
+file(CONFIGURE OUTPUT c/shlibs CONTENT "libtagwarden-c 1 libtagwarden-c1 (>= ${PROJECT_VERSION})\n")
+# dpkg-shlibdeps knows only the libraries that are installed, and those of another architecture are not.
+set(CPACK_DEBIAN_C_PACKAGE_SHLIBDEPS OFF)
+set(CPACK_DEBIAN_C_PACKAGE_DEPENDS
+    "libc6 (>= 2.36), libfmt9, libgcrypt20 (>= 1.10), libsqlite3-0, libssl3, libstdc++6 (>= 12), libxxhash0, libzstd1")
+tagwarden_package(c_dev libtagwarden-c-dev libdevel "The header and the pkg-config file of the client for C.")
+set(CPACK_DEBIAN_C_DEV_PACKAGE_DEPENDS "libtagwarden-c1 (= ${PROJECT_VERSION})")
+
+if(TAGWARDEN_ONLY_C)
+  include(CPack)
+  return()
+endif()
+
 tagwarden_package(runtime tagwarden net "The tagwarden program, its systemd unit, the client library and the manual.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "chrony | linuxptp, tagwarden-dev, python3-tagwarden")
@@ -40,12 +55,6 @@ configure_file(tagwarden.1 tagwarden.1 COPYONLY)
 execute_process(COMMAND gzip -9nf ${CMAKE_CURRENT_BINARY_DIR}/tagwarden.1 COMMAND_ERROR_IS_FATAL ANY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tagwarden.1.gz DESTINATION share/man/man1 COMPONENT runtime)
 install(FILES debian/lintian-overrides DESTINATION share/lintian/overrides RENAME tagwarden COMPONENT runtime)
-
-tagwarden_package(c libtagwarden-c1 libs "The client alone, for programs in C and in languages that call it.")
-set(CPACK_DEBIAN_C_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers ${CMAKE_CURRENT_BINARY_DIR}/c/shlibs)
-file(CONFIGURE OUTPUT c/shlibs CONTENT "libtagwarden-c 1 libtagwarden-c1 (>= ${PROJECT_VERSION})\n")
-tagwarden_package(c_dev libtagwarden-c-dev libdevel "The header and the pkg-config file of the client for C.")
-set(CPACK_DEBIAN_C_DEV_PACKAGE_DEPENDS "libtagwarden-c1 (= ${PROJECT_VERSION})")
 
 tagwarden_package(dev tagwarden-dev libdevel "Headers and CMake files for writing federates and clients in C++.")
 set(CPACK_DEBIAN_DEV_PACKAGE_DEPENDS

@@ -1,8 +1,8 @@
 /* A whole vehicle. It drives down the lane as the guards permit, through a dead spot, and spools its moves.
 
-     c_vehicle NAME IDENTITY ADDRESS SPOOL BUS
+     c_vehicle NAME IDENTITY ADDRESS SPOOL [BUS]
 
-   The file BUS stands for the link to its drive. */
+   The file BUS stands for the link to its drive. Without one, the drive has a watchdog of its own. */
 
 #define _POSIX_C_SOURCE 200809L
 
@@ -131,12 +131,13 @@ static void park(tw_roamer* roamer, tw_spool* spool) {
 }
 
 int main(int count, char** arguments) {
-  if (count != 6) {
-    fputs("usage: c_vehicle NAME IDENTITY ADDRESS SPOOL BUS\n", stderr);
+  if (count != 5 && count != 6) {
+    fputs("usage: c_vehicle NAME IDENTITY ADDRESS SPOOL [BUS]\n", stderr);
     return 1;
   }
   const char* name = arguments[1];
-  const int bus = open(arguments[5], O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK, 0666);
+  const bool has_bus = count == 6;
+  const int bus = has_bus ? open(arguments[5], O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK, 0666) : 0;
   if (bus < 0) {
     perror(arguments[5]);
     return 1;
@@ -168,8 +169,9 @@ int main(int count, char** arguments) {
                                      .obey = obey,
                                      .on_trouble = tell,
                                      .fail_safe = stand,
-                                     .stop_bytes = {"STOP\n", 5},
-                                     .stop_file = bus};
+                                     .stop_bytes = {"STOP\n", has_bus ? 5 : 0},
+                                     .stop_file = bus,
+                                     .has_own_watchdog = !has_bus};
   tw_spool* spool = NULL;
   tw_client* client = NULL;
   tw_roamer* roamer = NULL;

@@ -20,6 +20,8 @@ subscriber.office.from = "echo.out"
 
 
 class CTest(ScratchTest):
+    BUS = "second.bus"
+
     def setUp(self):
         super().setUp()
         self.prefix = self.folder / "usr"
@@ -33,6 +35,9 @@ class CTest(ScratchTest):
         lines = self.shell(f"tagwarden tail {CLUSTER} --durable office --count {count} 2>remarks")
         return [json.loads(line)["value"] for line in lines.splitlines()]
 
+    def build_second_vehicle(self):
+        return "./c_vehicle"
+
     def test_the_library_exports_the_header_and_nothing_else(self):
         header = (self.prefix / "include/tagwarden/c.h").read_text()
         declared = re.findall(r"^(?!typedef)\w.* (tw_\w+)\(", header, re.M)
@@ -45,7 +50,8 @@ class CTest(ScratchTest):
         self.follow(VEHICLE / "README.md")
 
         self.shell(f"tagwarden certify {CLUSTER} --client AGV-2 --pool near --pool tally")
-        second = f"./c_vehicle AGV-2 tagwarden-data/keys/client-AGV-2.pem {ADDRESS} second.spool second.bus"
+        second = (f"{self.build_second_vehicle()} AGV-2 tagwarden-data/keys/client-AGV-2.pem {ADDRESS} "
+                  f"second.spool {self.BUS}")
         vehicle = self.start(second)
         story = []
         while "moves AGV-2-7\n" not in story:
@@ -56,7 +62,8 @@ class CTest(ScratchTest):
         before_the_radio_is_back = story[:story.index("has the radio\n")]
         self.assertEqual([line for line in before_the_radio_is_back if re.match("drives|stands", line)][-1],
                          "stands\n")
-        self.assertIn("STOP\n", (self.folder / "second.bus").read_text())
+        if self.BUS:
+            self.assertIn("STOP\n", (self.folder / self.BUS).read_text())
         self.shell(second)
         containers = [f"AGV-{vehicle}-{move}" for vehicle in (1, 2) for move in range(1, 13)]
         self.assertEqual(self.read(12)[-1], {"containers": containers, "cents": 2 * 9600})
