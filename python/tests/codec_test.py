@@ -193,7 +193,7 @@ class MessageTest(unittest.TestCase):
             codec_of(list[Token]).encode([Token()])
 
     def test_wrong_bytes_are_refused(self):
-        for encoded in b"", b"\xff\xff\xff\xff", b"\0\0\0\0\0":
+        for encoded in b"", b"\xff\xff\xff\xff", b"\0\0\0\0\2":
             with self.assertRaises(tw.DecodeError):
                 codec_of(Box).decode(encoded)
 

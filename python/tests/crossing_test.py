@@ -130,7 +130,7 @@ class TypesTest(Crossing):
             self.assertEqual(first(reader, 1)[0].value, Order.GO)
         readers[-1].acknowledge()
         readers[-1].flush()
-        self.change(orders("CREEP STOP GO"))
+        self.change(orders("CREEP STOP GO"), ["--lock-out"])
         self.send(1)
         for reader in readers:
             with self.subTest(), self.assertRaisesRegex(tw.ClientError, "echo.said has another type.*CREEP"):

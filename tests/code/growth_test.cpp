@@ -146,8 +146,9 @@ TEST_F(Growth, ClientsOfBothVersionsCarryOnThroughARollbackAndACrash) {
 }
 
 TEST_F(Growth, ModulesOfEarlierReleasesGetTheirOwnVersion) {
-  run(1, "1_strict", "2_strict");
-  const auto books = connect().subscribe<LongMove>({.durable = "books"});
+  run(1, "2", "2");
+  apply("1_strict", "2_strict");
+  const auto books = connect().subscribe<ShortMove>({.durable = "books"});
   const Mover<LongMove> mover{connect()};
   mover.send({1, 900});
   EXPECT_EQ(next_of(*books), "1");
