@@ -18,6 +18,9 @@ class Witness final : public shard::Observer {
 
   /// Begins to record release times, if the options ask for them.
   void start();
+  void end_turn() {
+    if (releases_) releases_->hand_over();
+  }
   metrics::Recorder& recorder() { return recorder_; }
   [[nodiscard]] const metrics::Recorder& recorder() const { return recorder_; }
 

@@ -315,6 +315,7 @@ void WorkerThread::loop() {
     const Duration polled = clock_.monotonic();
     const Duration until_fault = rehearsal_.poll(*worker_, copies_);
     const Duration until_packet = transport_.flush();
+    witness_.end_turn();
     if (retiring_ && worker_->retired()) return;
 
     if (!recovered_)

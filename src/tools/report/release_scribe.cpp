@@ -1,11 +1,12 @@
 #include "report/release_scribe.hpp"
 
+#include <utility>
+
 namespace tw::report {
 namespace {
 
 constexpr std::size_t most_waiting = std::size_t{1} << 17U;
-/// Samples come in bursts, and one wake-up should serve a whole one.
-constexpr Duration rest = std::chrono::microseconds{500};
+constexpr Duration wait_for_room = std::chrono::microseconds{500};
 
 }  // namespace
 
@@ -14,24 +15,26 @@ ReleaseScribe::ReleaseScribe(const std::filesystem::path& folder)
 
 ReleaseScribe::~ReleaseScribe() {
   thread_.request_stop();
-  wake();
+  news_.post();
 }
 
 void ReleaseScribe::record(const history::ReleaseSample& release) {
-  while (!failed_ && !queue_.push(release)) std::this_thread::sleep_for(rest);
+  while (!failed_ && !queue_.push(release)) {
+    hand_over();
+    std::this_thread::sleep_for(wait_for_room);
+  }
   if (failed_) std::rethrow_exception(failure_);
-  wake();
+  has_news_ = true;
 }
 
-void ReleaseScribe::wake() {
-  if (!woken_.exchange(true)) woken_.notify_one();
+void ReleaseScribe::hand_over() {
+  if (std::exchange(has_news_, false)) news_.post();
 }
 
 void ReleaseScribe::write(const std::stop_token& stop) {
   try {
-    for (bool last = false; !last; std::this_thread::sleep_for(rest)) {
-      woken_.wait(false);
-      woken_.exchange(false);
+    for (bool last = false; !last;) {
+      news_.wait();
       last = stop.stop_requested();
       queue_.consume_all([this](const history::ReleaseSample& release) { writer_.record(release); });
     }

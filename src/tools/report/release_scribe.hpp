@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/interprocess/sync/interprocess_semaphore.hpp>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <exception>
 #include <thread>
@@ -20,14 +21,17 @@ class ReleaseScribe {
 
   /// Waits only if the disk is seconds behind. Throws what the writer has thrown.
   void record(const history::ReleaseSample& release);
+  /// Has the samples so far written. Call it after a burst, so that one wake-up serves the whole.
+  void hand_over();
 
  private:
   void write(const std::stop_token& stop);
-  void wake();
 
   history::ReleaseWriter writer_;
   boost::lockfree::spsc_queue<history::ReleaseSample> queue_;
-  std::atomic<bool> woken_ = false;
+  bool has_news_ = false;
+  boost::interprocess::interprocess_semaphore news_{
+      0};  // The standard one yields several times before it sleeps.
   std::atomic<bool> failed_ = false;
   std::exception_ptr failure_;
   std::jthread thread_;
