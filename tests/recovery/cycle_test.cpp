@@ -152,6 +152,26 @@ TEST_F(Cycles, NorDoesPressingWorkThatStaysInTheShard) {
   EXPECT_LT(entries_in_100_ms(), 42U);
 }
 
+class LongPath : public Cycles {
+ protected:
+  /// The adder in the busy shard has a latest start of 187 ms, and another shard waits for it.
+  std::size_t entries_in_a_second(Duration lag) {
+    sim::Cluster& cluster = start(R"(
+      federate.sensor = { type = "Counter", timers.tick.period = "2ms", pin = 1 }
+      federate.adder = { type = "Adder", pin = 0 }
+      federate.next = { type = "Adder", pin = 1 }
+      budget.sum = { federates = "next", within = "200ms" }
+      connect = [{ from = "sensor.count", to = "adder.count" }, { from = "adder.sum", to = "next.count" }])");
+    cluster.set_lag("sensor", lag);
+    cluster.run_until(1s);
+    return cluster.history(cluster.find("adder").shard).size();
+  }
+};
+
+TEST_F(LongPath, WaitsForCyclesWhileItHasTimeToSpare) { EXPECT_LT(entries_in_a_second(100ms), 250U); }
+
+TEST_F(LongPath, KeepsAQuarterOfItsTimeForLaterShards) { EXPECT_GT(entries_in_a_second(150ms), 330U); }
+
 class SharedTicks : public Cycles {
  protected:
   /// Node 0 has ten ticks at each multiple of 10 ms, and a message from node 1 every 2 ms.

@@ -94,7 +94,8 @@ void Frontiers::advance(Channel channel, Tag frontier) {
   ChannelState& state = state_.channels[channel];
   if (frontier <= state.frontier) return;
   if (state.exported) mark_moved(channel);
-  if (state.awaited) urgency_.add_export(state.frontier.time, state_.members[state.writer].latest_start);
+  if (state.awaited)
+    urgency_.add_export(state.frontier.time, state_.members[state.writer].latest_start, state_.spec.hop);
   state.frontier = frontier;
   for (const Reader& reader : state.readers) {
     const Tag known = reader.delay.apply(frontier);

@@ -98,8 +98,7 @@ Duration Cycle::on_grid_at(const Demand& demand) const {
 
 Duration Cycle::wanted_at(const Demand& demand) const {
   const auto [of_all, of_exports] = demand.starts;
-  // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
-  const Duration slack_ends = before(std::min(of_all, before(of_exports, state_.spec.hop)), short_cycle);
+  const Duration slack_ends = before(std::min(of_all, of_exports), short_cycle);
   const Duration due = std::max(std::min(ends_at(demand.uncommitted), slack_ends),
                                 sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
   // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
