@@ -207,3 +207,8 @@ The one question is whether the paced stop completes where the old one did not.
 
 It did, about 9 s after its tag, in one calm run of 764908c5, and so the links were compared too, with no violation. But these were the quicker hosts, so the run does not show the same on the slow ones.
 It was 90.3% on time and 83.1% informed, with 1,530 takeovers. The median node took 0.36 cores, 88 sockets and 3,300 packets a second. Two nodes passed 300 sockets, with up to 348, and two passed 6,000 packets, with up to 7,000.
+
+## The field port, beside the bare probe
+
+Vehicles have since got lines of their own and a flat core, and fewer nodes lead. None of that has left one box. The first question is whether 750 vehicles on 12 machines now miss no more than twice what the bare probe does there, and if not, in which stage they lose their time.
+The second is the same for 3,000 on 40, where a zone has 200 vehicles. One box cannot answer either, since its packets cost almost nothing and its clocks agree.
