@@ -212,3 +212,8 @@ It was 90.3% on time and 83.1% informed, with 1,530 takeovers. The median node t
 
 Vehicles have since got lines of their own and a flat core, and fewer nodes lead. None of that has left one box. The first question is whether 750 vehicles on 12 machines now miss no more than twice what the bare probe does there, and if not, in which stage they lose their time.
 The second is the same for 3,000 on 40, where a zone has 200 vehicles. One box cannot answer either, since its packets cost almost nothing and its clocks agree.
+The first runs left a third: how much is lost to the surge, to real-time priority, to heirs, and to leading on only half of the nodes.
+
+## A hundred machines, beside the bare probe
+
+Only a third of the nodes now lead, and commits are on a grid. The questions are whether 100 one-core machines are healthy with that, how far they are from a bare program of the same shape on the same hosts, and whether the yard should be left more of its slack.

@@ -78,6 +78,14 @@ class KitTest(unittest.TestCase):
         self.assertTrue(0 < report["received"] <= report["owed"], report)
         self.assertLessEqual(max(report["on_time"], report["informed"]), report["received"])
 
+    def test_the_bare_probe_of_the_reference_port_needs_no_vehicles(self):
+        self.write_kit()
+        hosts = [self.start(name, flags=["--bare"]) for name in NODES]
+        self.assertEqual({host.wait(240) for host in hosts}, {0})
+        report = self.read("report.json")
+        self.assertEqual((report["owed"], report["yard_owed"]), (12 * 100, 10))
+        self.assertLessEqual(max(report.get("on_time", 0), report.get("informed", 0)), report["owed"])
+
     def test_a_clock_fails_the_trial_only_if_it_is_surely_off(self):
         clocks = {"quay": {"ahead_ms": 6, "error_ms": 2}, "yard": {"ahead_ms": -8, "error_ms": 2}}
         self.assertEqual([failure.split()[3] for failure in judge(clocks, 5)], ["yard"])

@@ -96,7 +96,7 @@ class LeadersLog {
     for (std::size_t size = 0; bytes > 0; bytes -= size) {
       size = std::min(bytes, sizeof part_);
       part_.position.entry = size == bytes ? last_ : last_ - 1;
-      for (const sockaddr_in& follower : followers_) socket_.send(part_, follower, size);
+      for (const sockaddr_in& follower : followers_) socket_.send(part_, follower, std::max(size, sizeof(Position)));
     }
   }
 
@@ -113,7 +113,7 @@ class LeadersLog {
  private:
   struct Part {
     Position position;
-    std::array<char, 53'984> filler{};  // It makes a whole number of decisions, so no part is too short.
+    std::array<char, 53'984> filler{};
   };
 
   [[noreturn]] void keep_saving() {

@@ -14,7 +14,7 @@ class Leader {
   Leader(const Shape& shape, const Run& run, std::size_t node, LogFile file)
       : shape_(shape),
         run_(run),
-        socket_(address_of(shape.nodes[node], vehicles_port)),
+        socket_(address_of(shape.nodes[node], leaders_port)),
         log_(shape, node, std::move(file)),
         seats_(shape.vehicles.size()),
         pools_(shape.zones.size()) {

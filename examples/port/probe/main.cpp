@@ -1,4 +1,4 @@
-// The field port's traffic with none of Tagwarden, to show what some hosts and their network can do at best.
+// The port's traffic with none of Tagwarden, to show what some hosts and their network can do at best.
 // It has no cipher, no surge and no faults, and prints this host's counts as lines of JSON.
 
 #include <sys/resource.h>
@@ -9,6 +9,7 @@
 
 #include "leader.hpp"
 #include "squad.hpp"
+#include "stages.hpp"
 
 namespace probe {
 namespace {
@@ -16,8 +17,15 @@ namespace {
 void run_node(const Shape& shape, const Run& run, std::size_t node, const std::filesystem::path& folder) {
   for (const std::size_t follower : {0, 1})
     std::thread{follow, std::cref(shape), node, follower, LogFile{folder / "probe.log"}}.detach();
-  static Leader leader{shape, run, node, LogFile{folder / "probe.log"}};
-  std::cout << leader.lead() << '\n';
+  if (!shape.fleet.empty()) {
+    static Leader leader{shape, run, node, LogFile{folder / "probe.log"}};
+    std::cout << leader.lead() << '\n';
+  } else if (std::ranges::count(shape.stages, node, &Stage::node) > 0) {
+    static Stages stages{shape, run, node, LogFile{folder / "probe.log"}};
+    std::cout << stages.lead() << '\n';
+  } else {
+    std::this_thread::sleep_until(run.origin + std::chrono::microseconds{run.end + overtime});
+  }
 }
 
 void run_fleet(const Shape& shape, const Run& run, std::size_t host) {

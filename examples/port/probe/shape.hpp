@@ -1,6 +1,6 @@
 #pragma once
 
-// The field port's shape, and the datagrams that stand for its traffic.
+// The port's shape, and the datagrams that stand for its traffic.
 
 #include <array>
 #include <chrono>
@@ -35,13 +35,34 @@ struct Vehicle {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vehicle, zone, phase, guard_phase)
 
+struct Input {
+  std::size_t stage = 0;
+  Micros after = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Input, stage, after)
+
+/// Federates of the reference port that wait for the same senders.
+struct Stage {
+  std::size_t node = 0;
+  Micros period = 0;
+  Micros maxwait = 0;
+  std::vector<Input> inputs;
+  std::size_t logged = 0;      // Bytes, for each tick.
+  std::int64_t decisions = 0;  // Likewise.
+  std::string budget;          // Begins the names of their counts.
+  Micros within = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stage, node, period, maxwait, inputs, logged, decisions, budget, within)
+
+/// It has either a fleet, with zones and vehicles, or stages.
 struct Shape {
   std::vector<std::string> nodes;  // Their hosts.
   std::vector<std::string> fleet;
   std::vector<Zone> zones;
   std::vector<Vehicle> vehicles;
+  std::vector<Stage> stages;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, fleet, zones, vehicles)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shape, nodes, fleet, zones, vehicles, stages)
 
 /// Its times count from an origin on the hosts' clocks.
 struct Run {

@@ -76,7 +76,7 @@ class Socket {
   int file_ = checked(socket(AF_INET, SOCK_DGRAM, 0), "socket");
 };
 
-inline constexpr int vehicles_port = 7381;
+inline constexpr int leaders_port = 7381;
 inline constexpr int answers_port = 7382;
 inline constexpr std::array<int, 2> followers_ports{7383, 7384};
 

@@ -28,7 +28,7 @@ class Squad {
   void add(std::size_t vehicle) {
     Member& member = members_.emplace_back();
     member.readings = {vehicle, -1};
-    member.leader = address_of(shape_.nodes[shape_.zones[shape_.vehicles[vehicle].zone].node], vehicles_port);
+    member.leader = address_of(shape_.nodes[shape_.zones[shape_.vehicles[vehicle].zone].node], leaders_port);
     member.has.resize(run_.end / tick);
     epoll_event event{EPOLLIN, {.ptr = &member}};
     checked(epoll_ctl(poller_, EPOLL_CTL_ADD, member.socket.file(), &event), "epoll_ctl");
