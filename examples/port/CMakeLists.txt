@@ -8,6 +8,10 @@ target_link_libraries(port_probe PRIVATE Threads::Threads nlohmann_json::nlohman
 target_compile_features(port_probe PRIVATE cxx_std_20)
 target_link_libraries(port_gateway PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
 target_link_libraries(port_vehicles PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
+if(TAGWARDEN_PROFILE STREQUAL "record")
+  target_sources(port_vehicles PRIVATE write_profile.cpp)
+  target_link_options(port_vehicles PRIVATE LINKER:--wrap=_Exit)
+endif()
 tagwarden_tests(port Tagwarden::sdk)
 
 if(TAGWARDEN_TESTS)
