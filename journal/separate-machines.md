@@ -217,3 +217,4 @@ The first runs left a third: how much is lost to the surge, to real-time priorit
 ## A hundred machines, beside the bare probe
 
 Only a third of the nodes now lead, and commits are on a grid. The questions are whether 100 one-core machines are healthy with that, how far they are from a bare program of the same shape on the same hosts, and whether the yard should be left more of its slack.
+Then, whether the busy leaders gain from one entry in 5 ms, and the yard from two shards of its own.

@@ -29,8 +29,7 @@ case $1 in
     code=$killed
     while left=$((${END_AFTER:-$year} - SECONDS)) && ((code == killed && left > 0)); do
       code=0
-      timeout --foreground "$left" "$kit/tagwarden" node --module "$kit/port.so" "${node[@]}" --measure \
-        "${@:4}" || code=$?
+      timeout --foreground "$left" "$kit/tagwarden" node "${node[@]}" --measure "${@:4}" || code=$?
       ((code != killed)) || sleep 1
     done
     "$kit/tagwarden" sum-up "$3/$2" --out "$3/$2.summary"

@@ -70,7 +70,9 @@ run_vehicles() {
   cd "$data/aboard"
   {
     cat orders
-    fetch_within "$((start_in + last_second + patience))" --head "http://$first_address:$port/$run/$first.summary" >&2
+    # Their figures are wanted even if the first host never ends.
+    fetch_within "$((start_in + last_second + patience))" --head --output /dev/null \
+      "http://$first_address:$port/$run/$first.summary" || true
   } | LD_LIBRARY_PATH=$kit/lib "$kit/port_vehicles" >"$data/$result"
 }
 
@@ -125,7 +127,8 @@ exec 3>&2
 trap finish EXIT
 if [[ $me == "$first" ]]; then python3 -B -m harrowgate.clocks serve "$address" & fi
 {
-  python3 -B -m harrowgate.clocks compare "$first_address" "$patience" >"$served/$me.clock"
+  python3 -B -m harrowgate.clocks compare "$first_address" "$patience" >"$data/$me.clock"
+  mv "$data/$me.clock" "$served"
   if $is_bare; then run_probe; elif [[ -d $kit/vehicles/$me ]]; then run_vehicles; else run_node "$@"; fi
 } &>"$data/$me.log"
 mv "$data/$result" "$served"

@@ -3,13 +3,15 @@
 import contextlib
 import json
 import os
+import random
 import socket
 import sys
 import time
 from pathlib import Path
 
 PORT = 7380
-ANSWERS = 20
+ANSWERS = 10
+BETWEEN_QUESTIONS_S = 0.3
 
 
 def serve(address: str) -> None:
@@ -32,6 +34,8 @@ def compare(address: str, patience_s: float) -> dict[str, float]:
                 asked, other = map(int, caller.recv(100).split())
                 answered = time.time_ns()
                 trips.append((answered - asked, (asked + answered) // 2 - other))
+            # All hosts ask at once, and would otherwise only ever meet each other's queue.
+            time.sleep(random.uniform(0, BETWEEN_QUESTIONS_S))
     if not trips:
         sys.exit(f"clocks: {address} did not tell its time")
     trip, ahead = min(trips)

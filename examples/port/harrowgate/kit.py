@@ -14,7 +14,7 @@ from .files import write_federation
 from .fleet_hosts import write_orders
 from .layout import lay_out
 from .probe import write_shape
-from .processes import BUILD, TAGWARDEN, VEHICLES
+from .processes import TAGWARDEN, VEHICLES
 
 SCRIPTS = Path(__file__).resolve().parent.parent
 # These must match the host's own loader.
@@ -38,7 +38,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 
 
 def copy_programs(out: Path) -> None:
-    for program in (TAGWARDEN, VEHICLES, VEHICLES.with_name("port_probe"), BUILD / "lib" / "port.so"):
+    for program in (TAGWARDEN, VEHICLES, VEHICLES.with_name("port_probe")):
         subprocess.run(["strip", "--strip-debug", "-o", out / program.name, program], check=True)
     (out / "lib").mkdir()
     needed = subprocess.run(["ldd", TAGWARDEN, VEHICLES], check=True, stdout=subprocess.PIPE,
