@@ -77,8 +77,10 @@ def write_report(data: Path) -> None:
             counts.update(json.loads(line))
     (data / "report.json").write_text(json.dumps(counts, indent=2))
     owed = max(1, counts["owed"])
-    rest = (f"{counts['yard_on_time'] / counts['yard_owed']:.3%} of the yard's plans were on time"
-            if counts["yard_owed"] else f"{1 - counts['readings_in_time'] / owed:.3%} of the readings were late")
+    if counts["yard_owed"]:
+        rest = f"{counts['yard_on_time'] / counts['yard_owed']:.3%} of the yard's plans were on time"
+    else:
+        rest = f"{1 - counts['readings_in_time'] / owed:.3%} of the readings were late"
     print(f"the bare probe: {counts['owed']:,} decisions owed, {counts['on_time'] / owed:.3%} on time, "
           f"{counts['informed'] / owed:.3%} informed; {rest}")
 

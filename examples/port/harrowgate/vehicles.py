@@ -140,6 +140,7 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
     avoid = report["budgets"]["avoid"]
     avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
+    avoid["by_seat"]["directly_informed"] = avoid.pop("directly_informed", avoid["informed"])
     informed = count_informed(ticks, avoid.pop("uninformed_seats", {}),
                               [each for result in results for each in result["stretches"]])
     owed = sum(duty.owed(ticks) for duty in duties)

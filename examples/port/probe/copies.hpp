@@ -96,7 +96,8 @@ class LeadersLog {
     for (std::size_t size = 0; bytes > 0; bytes -= size) {
       size = std::min(bytes, sizeof part_);
       part_.position.entry = size == bytes ? last_ : last_ - 1;
-      for (const sockaddr_in& follower : followers_) socket_.send(part_, follower, std::max(size, sizeof(Position)));
+      for (const sockaddr_in& follower : followers_)
+        socket_.send(part_, follower, std::max(size, sizeof(Position)));
     }
   }
 

@@ -49,7 +49,7 @@ std::vector<SharedSpans> share(std::vector<Spans> own) {
 
 /// `carry` gives the tags at which a sender's blind ones blind the receiver of one of its connections.
 template <class Carry>
-std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpans> blind,
+std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpans> blind, Duration reach,
                                 const Carry& carry) {
   const std::vector<std::size_t> loops = number_loops(graph);
   std::vector<FederateId> order(graph.size());
@@ -65,7 +65,8 @@ std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpa
   const auto sweep = [&] {
     for (const FederateId id : order) {
       for (const audit::Source& source : graph.sources(id)) {
-        if (!closes_loop(id, source)) absorb(blind[id], carry(id, source, blind[source.sender]));
+        if (source.delay.after <= reach && !closes_loop(id, source))
+          absorb(blind[id], carry(id, source, blind[source.sender]));
       }
     }
   };
@@ -73,7 +74,7 @@ std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpa
   std::vector<std::pair<FederateId, SharedSpans>> fed_back;
   for (const FederateId id : order) {
     for (const audit::Source& source : graph.sources(id)) {
-      if (closes_loop(id, source)) fed_back.emplace_back(id, carry(id, source, blind[source.sender]));
+      if (source.delay.after <= reach && closes_loop(id, source)) fed_back.emplace_back(id, carry(id, source, blind[source.sender]));
     }
   }
   for (const auto& [id, spans] : fed_back) absorb(blind[id], spans);
@@ -143,15 +144,15 @@ void add_missed(const audit::Graph& graph, const std::vector<Tally>& tallies, st
 
 /// `own` has further tags at which each federate is taken to be blind.
 std::vector<SharedSpans> blindness_with(const audit::Graph& graph, const std::vector<Tally>& tallies,
-                                        std::vector<Spans> own) {
+                                        std::vector<Spans> own, Duration reach = forever) {
   for (const Tally& tally : tallies) {
     for (const auto& [id, spans] : tally.timed_out) own[id] = spans + own[id];
   }
-  std::vector<SharedSpans> blind = spread_timeouts(graph, own);
+  std::vector<SharedSpans> blind = spread_timeouts(graph, own, reach);
   add_missed(graph, tallies, own);
   std::vector<SharedSpans> behind = share(std::move(own));
   behind = spread(
-      graph, std::move(behind), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
+      graph, std::move(behind), reach, [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
         if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
         return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
       });
@@ -216,16 +217,16 @@ Trail messages_that_matter(const std::vector<Time>& sent, const Spans& blind,
 
 }  // namespace
 
-std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
+std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out, Duration reach) {
   std::vector<SharedSpans> own = share(std::move(timed_out));
-  return spread(graph, std::move(own),
+  return spread(graph, std::move(own), reach,
                 [](FederateId /*receiver*/, const audit::Source& source, const SharedSpans& blind) {
                   return delayed(blind, source.delay.after);
                 });
 }
 
-std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies) {
-  return blindness_with(graph, tallies, std::vector<Spans>(graph.size()));
+std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies, Duration reach) {
+  return blindness_with(graph, tallies, std::vector<Spans>(graph.size()), reach);
 }
 
 void forget_needless_tags(const Plan& plan, const audit::Graph& graph, const Paths& paths,

@@ -57,6 +57,28 @@ class Unaffected {
   std::vector<SharedSpans> affected_;
 };
 
+/// When each federate was blind, if only connections with up to a given delay count.
+class BlindnessByReach {
+ public:
+  /// Both outlive this.
+  BlindnessByReach(const audit::Graph& graph, const std::vector<Tally>& tallies) : graph_(graph), tallies_(tallies) {
+    for (FederateId id = 0; id < graph.size(); ++id) {
+      for (const audit::Source& source : graph.sources(id)) by_delay_.try_emplace(source.delay.after);
+    }
+  }
+
+  const std::vector<SharedSpans>& within(Duration reach) {
+    auto& [delay, blind] = *std::prev(by_delay_.upper_bound(reach));
+    if (blind.empty()) blind = find_blindness(graph_, tallies_, delay);
+    return blind;
+  }
+
+ private:
+  const audit::Graph& graph_;
+  const std::vector<Tally>& tallies_;
+  std::map<Duration, std::vector<SharedSpans>> by_delay_{{Duration{}, {}}};
+};
+
 }  // namespace
 
 class BudgetFigures::Figures {
@@ -83,8 +105,9 @@ class BudgetFigures::Figures {
   }
 
   void add(std::size_t member, const auto& within_at, const auto& end_of_tenure, const OwedWork& work,
-           const Spans& blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
+           const Spans& blind_spans, const Spans& directly_blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
+    SpanWalker directly_blind{directly_blind_spans};
     SpanWalker bystander{bystander_spans};
     SpanWalker unaffected{unaffected_spans};
     Time& missing_since = missing_since_[member];
@@ -105,6 +128,7 @@ class BudgetFigures::Figures {
         ++lags_[lag];
       }
       if (informed) ++informed_;
+      if (released && !directly_blind.contains(tick)) ++directly_informed_;
       if (tick >= recovered_) {
         ++recovered_owed_;
         if (on_time) ++recovered_on_time_;
@@ -136,6 +160,7 @@ class BudgetFigures::Figures {
     json["longest_gap_ms"] = in_ms(longest_gap_);
     json["bystander_owed"] = bystander_owed_;
     json["bystander_on_time"] = bystander_on_time_;
+    if (directly_informed_ != informed_) json["directly_informed"] = directly_informed_;
     if (unaffected_owed_ > 0) {
       json["unaffected_owed"] = unaffected_owed_;
       json["unaffected_informed"] = unaffected_informed_;
@@ -161,6 +186,7 @@ class BudgetFigures::Figures {
   std::uint64_t timed_by_clients_ = 0;
   std::uint64_t on_time_ = 0;
   std::uint64_t informed_ = 0;
+  std::uint64_t directly_informed_ = 0;
   std::uint64_t bystander_owed_ = 0;
   std::uint64_t bystander_on_time_ = 0;
   std::uint64_t unaffected_owed_ = 0;
@@ -182,18 +208,20 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
   const Lags lags{plan_, owed, run.releases, uncounted};
   longest_delay_ = later_by(owed.longest_delay(), blind_memory);
   uncounted_from_ = tags.last + Duration{1};
-  const std::vector<SharedSpans> blind = find_blindness(graph_, tallies);
+  BlindnessByReach blindness{graph_, tallies};
+  const std::vector<SharedSpans>& blind = blindness.within(forever);
   const Bystanders bystanders{graph_, tallies, run.faults};
   const Unaffected unaffected{graph_, run.late};
 
   for (std::size_t budget = 0; budget < figures_.size(); ++budget) {
     figures_[budget].set_period(recovery_due(run), tags.last);
+    const std::vector<SharedSpans>& directly_blind = blindness.within(plan_.budgets[budget].within);
     std::size_t member = 0;
     for (const FederateId id : plan_.budgets[budget].federates) {
       const Tally& tally = tallies[plan_.placements[id].shard];
       const auto within_at = [&](Time tag) { return tally.within(plan_, budget, tag); };
       const auto end_of_tenure = [&](Time tag) { return tally.end_of_tenure(id, tag); };
-      figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], bystanders.spans(id),
+      figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], *directly_blind[id], bystanders.spans(id),
                            unaffected.spans(id));
       const auto [shard, place] = plan_.placements[id];
       if (const FederateSpec& spec = plan_.shards[shard].federates[place]; spec.seat)

@@ -88,6 +88,17 @@ TEST_F(Report, ListsTheTagsAtWhichASeatWasUninformed) {
   EXPECT_EQ(avoid()["uninformed_seats"].dump(), R"({")" + seat.name + R"(":[[10000000,10000000]]})");
 }
 
+TEST_F(Report, IsDirectlyInformedInSpiteOfASenderThatIsDelayedPastTheBudget) {
+  plan.shards[1].federates[drive].inputs[0].delay.after = 20ms;
+  for (const Time tag : {20ms, 30ms}) release(tag, 1ms);
+  EXPECT_EQ(avoid()["informed"], 1) << "the fusion timed out at 10 ms";
+  EXPECT_FALSE(avoid().contains("directly_informed"));
+  plan.budgets[0].within = 19ms;
+  EXPECT_EQ(avoid()["informed"], 1);
+  EXPECT_EQ(avoid()["directly_informed"], 2);
+  EXPECT_THAT(summary(report()), HasSubstr("past the budget: 100.000% informed"));
+}
+
 TEST_F(Report, OwesAClientNothingForAStepThatWroteNothing) {
   plan.budgets[0].federates = {1};
   plan.shards[1].federates[fusion].budget = 0;

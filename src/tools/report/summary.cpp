@@ -33,6 +33,10 @@ std::string budget_line(const std::string& name, const Json& budget) {
   }
   if (count(budget, "bystander_owed") > 0)
     line += fmt::format("; bystanders {} on time", percent(budget, "bystander_on_time", "bystander_owed"));
+  if (budget.contains("directly_informed")) {
+    line += fmt::format("\n  leaving out senders that are delayed past the budget: {} informed",
+                        percent(budget, "directly_informed", "owed"));
+  }
   if (budget.contains("unaffected_owed")) {
     line += fmt::format("\n  while feeds were late, of the {} with none on their path: {} informed",
                         count(budget, "unaffected_owed"),
