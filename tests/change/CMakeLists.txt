@@ -20,3 +20,15 @@ add_dependencies(changes_test tagwarden counting billed_1 billed_2)
 add_test(NAME changes.port COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/port_test.py)
 set_tests_properties(changes.port PROPERTIES TIMEOUT 600 ENVIRONMENT
                      "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/examples/port")
+
+add_library(rename_trap MODULE module/rename_trap.cpp)
+set_target_properties(rename_trap PROPERTIES CXX_VISIBILITY_PRESET default)
+# It is loaded ahead of a sanitizer's runtime.
+target_compile_options(rename_trap PRIVATE -fno-sanitize=all)
+tagwarden_cases_in(${CMAKE_CURRENT_SOURCE_DIR}/lost_node_test.py cases)
+foreach(case IN LISTS cases)
+  add_test(NAME changes.lost_node.${case} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/lost_node_test.py
+                                                  LostNode.test_${case})
+  set_tests_properties(changes.lost_node.${case} PROPERTIES TIMEOUT 600 ENVIRONMENT
+                       "TAGWARDEN=$<TARGET_FILE:tagwarden>;TRAP=$<TARGET_FILE:rename_trap>;MODULE=$<TARGET_FILE:counting>")
+endforeach()

@@ -4,6 +4,7 @@
 #include "change/random.hpp"
 
 #include "plan/lookup.hpp"
+#include "replication/boot_mark.hpp"
 
 namespace tw::changes {
 namespace {
@@ -30,6 +31,99 @@ TEST(RandomChange, MovingEverythingEndsInTheSameStatesAsAPlainRestart) {
           cluster->options.stop_at = Tag{stop};
           cluster->start_all();
         }
+        cluster->run_until(std::max(cluster->now(), stop));
+        expect_clean_stop(*cluster, stop);
+        states.at(changes ? 1 : 0) = final_states(*cluster, sample.catalog);
+      }
+    }
+    EXPECT_EQ(states[0], states[1]) << random_federation::describe(sample.federation);
+  });
+}
+
+/// As many nodes as every shard can lose.
+std::set<NodeId> choose_minority(const Plan& plan, Dice& dice) {
+  std::set<NodeId> nodes;
+  while (nodes.size() < plan.cluster.copies / 2) nodes.insert(dice.below(plan.cluster.nodes.size()));
+  return nodes;
+}
+
+/// As `apply --stop` installs it on nodes that have run without a break.
+void found(sim::Cluster& cluster, const change::Carried& carried, std::uint32_t change) {
+  for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
+    for (auto& [shard, volume] : cluster.host(node).volumes()) {
+      storage::SimRunner runner;
+      const auto log = storage::open_log(volume.disk, runner, storage::small_log_options());
+      change::plant(*log, carried.seeds.at(shard));
+      change::found_copy(*log, volume.copy, cluster.plan().shards[shard].copies.size(), change);
+      for (; !log->settled() || log->synced() < log->last(); log->poll()) runner.run_all();
+      replication::Marker{&cluster.host(node).boot_mark(shard), *log}.begin();
+    }
+  }
+}
+
+bool comes_to_lead(sim::Cluster& cluster) {
+  const auto is_led = [&](const ShardSpec& shard) { return cluster.leader_of(shard.id).has_value(); };
+  for (const Time end = cluster.now() + 2s; cluster.now() < end; cluster.run_for(10ms)) {
+    if (std::ranges::all_of(cluster.plan().shards, is_led)) return true;
+  }
+  return false;
+}
+
+/// The `late` nodes come back at any time, some after a reboot, and then any node may fail.
+void start_without(sim::Cluster& cluster, const std::set<NodeId>& late, Dice& dice) {
+  const std::size_t nodes = cluster.plan().cluster.nodes.size();
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (!late.contains(node)) cluster.start(node);
+  }
+  if (!dice.one_in(4)) {
+    ASSERT_TRUE(comes_to_lead(cluster));
+  }
+  cluster.run_for(1ms * dice.below(dice.pick({50U, 500U, 4000U})));
+  for (const NodeId node : late) {
+    if (dice.one_in(2)) cluster.host(node).boot();
+    cluster.start(node);
+  }
+  cluster.run_for(1ms * dice.below(300));
+  const NodeId victim = dice.below(nodes);
+  dice.one_in(2) ? cluster.kill(victim) : cluster.lose_power(victim);
+  cluster.run_for(1ms * dice.below(300));
+  cluster.start(victim);
+}
+
+TEST(RandomChange, OneThatLeavesNodesOutStartsWithoutOthersAndEndsInTheSameStates) {
+  for_each_seed([](std::uint64_t seed) {
+    const Sample sample = random_federation::generate(seed, {.timeouts = false, .tagged_ingress = false});
+    std::array<std::map<std::string, Bytes>, 2> states;
+    for (const bool changes : {false, true}) {
+      Dice dice{seed};
+      const auto place_on_many = [&] {
+        Federation federation = sample.federation;
+        Cluster nodes = config::local_cluster(3 + dice.below(4));
+        nodes.copies = nodes.nodes.size() >= 5 && !dice.one_in(4) ? 5 : 3;
+        random_federation::part_at_random(federation, dice.bits());
+        return plan::make_plan(federation, nodes).plan.value();
+      };
+      auto cluster = std::make_unique<sim::Cluster>(place_on_many(), sample.catalog, seed);
+      for (const Time start : {0ms, 300ms, 600ms}) {
+        const Time stop = start + 1ms * (100 + Dice{seed + start.count()}.below(100));
+        const bool is_changed = changes && start > 0s;
+        if (is_changed) {
+          std::vector<change::SavedShard> copies = read_copies(*cluster, sample.catalog);
+          const std::set<NodeId> left_out = choose_minority(cluster->plan(), dice);
+          std::erase_if(copies, [&](const change::SavedShard& copy) { return left_out.contains(copy.node); });
+          const Plan plan = place_on_many();
+          const change::Carried carried =
+              carry(cluster->plan(), std::move(copies), plan, sample.catalog, change::From::apply);
+          ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
+          const Time now = cluster->now();
+          cluster = std::make_unique<sim::Cluster>(plan, sample.catalog, dice.bits());
+          cluster->run_until(now);
+          found(*cluster, carried, dice.bits());
+        }
+        cluster->run_for(1ms);
+        cluster->options.resume_at = start;
+        cluster->options.stop_at = Tag{stop};
+        is_changed ? start_without(*cluster, choose_minority(cluster->plan(), dice), dice) : cluster->start_all();
         cluster->run_until(std::max(cluster->now(), stop));
         expect_clean_stop(*cluster, stop);
         states.at(changes ? 1 : 0) = final_states(*cluster, sample.catalog);

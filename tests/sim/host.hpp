@@ -74,6 +74,7 @@ class Host {
   [[nodiscard]] const NodeMap& nodes() const { return *nodes_; }
 
   Volumes& volumes() { return volumes_; }
+  replication::BootMark& boot_mark(ShardId shard) { return boot_marks_[shard]; }
   /// Null unless it runs a copy of that shard.
   storage::Log* log(ShardId shard);
 

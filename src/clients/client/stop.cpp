@@ -360,7 +360,9 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
         return new Coordinator{hub, options, promise};
       }),
       on_hub_thread};
-  std::future<Addresses> found = std::async(std::launch::async, [&] { return find_nodes(hub, options); });
+  // To look for a frozen node takes seconds, and one that misses the exit for a change follows the others.
+  std::future<Addresses> found = std::async(
+      std::launch::async, [&] { return options.for_change ? Addresses{} : find_nodes(hub, options); });
   std::optional<StopResult> result = future.get();
   if (!result || result->ending == Ending::called_off || !options.exit_nodes)
     return result.value_or(StopResult{});

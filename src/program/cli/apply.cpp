@@ -39,6 +39,7 @@ struct Application {
   std::optional<change::Review> review;  // Of a change that takes a stop. Until it is made, as foreseen.
   std::string of_nodes{};                // What came of the cluster file, unless all its copies have moved.
   bool has_put_spares_in_use = false;
+  std::vector<std::string> late_nodes{};  // After a stop, they are not back yet.
 
   void take_nodes(const apply::Outcome& made) {
     if (made.kind == apply::Outcome::Kind::in_force) return;
@@ -75,7 +76,10 @@ void print_application_json(const Application& application) {
                                {"after", each.after},
                                {"at_common_tag", each.at_common_tag}});
   }
-  if (application.review) result["change"] = change::to_json(*application.review);
+  if (application.review) {
+    result["change"] = change::to_json(*application.review);
+    result["nodes_behind"] = application.late_nodes;
+  }
   fmt::print("{}\n", json_line(result));
 }
 
@@ -87,6 +91,9 @@ std::string closing_line(const Application& application) {
   using Kind = apply::Outcome::Kind;
   const apply::Outcome& outcome = application.outcome;
   const std::string from = outcome.from ? fmt::format(". The common tag is {}", to_text(*outcome.from)) : "";
+  if (!application.late_nodes.empty() && outcome.kind == Kind::in_force)
+    return fmt::format("Generation {} is running without {}, which will take it up without another apply",
+                       application.review->generation, fmt::join(application.late_nodes, ", "));
   if (application.review && outcome.kind == Kind::in_force)
     return application.dry_run ? "This was a dry run"
                                : fmt::format("Generation {} is running", application.review->generation);
@@ -251,20 +258,29 @@ void begin_spares_after_code(const Plan& stored, const Plan& wanted, const std::
   outcome.reason = "the new code is in force, but putting the spares in use failed: " + reason;
 }
 
-bool comes_up(const ConnectOptions& connect) {
-  const auto end =
-      std::chrono::steady_clock::now() + std::max<Duration>(connect.timeout(), std::chrono::minutes{1});
-  for (; std::chrono::steady_clock::now() < end;
-       std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
+/// Returns the nodes that do not run the new plan yet, or nothing if a shard does not.
+std::optional<std::vector<std::string>> await_start(const ConnectOptions& connect) {
+  using Clock = std::chrono::steady_clock;
+  std::optional<std::vector<std::string>> late;
+  for (auto end = Clock::now() + std::max<Duration>(connect.timeout(), std::chrono::minutes{1});
+       Clock::now() < end; std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
     try {
       client::Operator federation = connect.as_operator();
       federation.pass_over_absent_nodes();
-      if (std::ranges::all_of(federation.survey().shards, &client::ShardState::leader)) return true;
-    } catch (const Unavailable&) {
-      continue;
+      const client::Survey survey = federation.survey();
+      if (!std::ranges::all_of(survey.shards, &client::ShardState::leader)) continue;
+      if (!late)
+        end = std::min(end, Clock::now() + std::min<Duration>(connect.timeout(), std::chrono::minutes{1}));
+      late.emplace();
+      for (const client::NodeState& node : survey.nodes) {
+        if (node.failure && !node.is_gone) late->push_back(node.entry.name);
+      }
+      if (late->empty()) break;
+    } catch (const ClientError&) {
+      continue;  // It may have asked a node that is still in the earlier generation.
     }
   }
-  return false;
+  return late;
 }
 
 Application apply_with_stop(const ApplyOptions& options, const Plan& stored, const client::Survey& survey) {
@@ -286,8 +302,9 @@ Application apply_with_stop(const ApplyOptions& options, const Plan& stored, con
       *application.review);
   apply::Outcome::Kind& kind = application.outcome.kind;
   if (kind != apply::Outcome::Kind::in_force && kind != apply::Outcome::Kind::refused) return application;
-  if (!comes_up(options.connect) && kind == apply::Outcome::Kind::in_force)
-    kind = apply::Outcome::Kind::decided;
+  const std::optional<std::vector<std::string>> late = await_start(options.connect);
+  if (!late && kind == apply::Outcome::Kind::in_force) kind = apply::Outcome::Kind::decided;
+  if (late) application.late_nodes = *late;
   return application;
 }
 

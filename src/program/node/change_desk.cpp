@@ -1,21 +1,41 @@
 #include "node/change_desk.hpp"
 
 #include "change/node_folder.hpp"
+#include "shard/retain/room.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::node {
 
-void withdraw_from(const change::Order& order, const std::filesystem::path& folder, const std::string& node) {
-  const OfferedFiles offered{folder};
-  folder::write_file(offered.path_of(change::export_name(order)), {});
-  if (order.nodes.at(0).name == node) {
-    folder::store(offered.path_of(change::verdict_name(order)),
-                  change::Verdict{.obstacles = {node + " did not stop for it"}}, order.id);
+using change::PendingChange;
+
+ChangeDesk::Held::Held(PendingChange change, const std::string& node, const net::Station& station)
+    : pending(std::move(change)),
+      peers(pending.order, station.nodes.get()->cluster(), station.credentials),
+      watch(peers, pending.order, pending.order.position_of(node),
+            {std::chrono::milliseconds{200}, std::chrono::milliseconds{200}}) {}
+
+ChangeDesk::ChangeDesk(const folder::DataFolder& folder, const net::Station& station,
+                       containment::Legacy& legacy, std::uint64_t resumptions)
+    : folder_(folder), station_(station), legacy_(legacy), resumptions_(resumptions) {
+  try {
+    change::release_all_room(path());
+    const std::filesystem::path prepared = path() / folder::changing_file;
+    const bool was_prepared = exists(prepared);
+    if (!was_prepared && !exists(withdrawn_order())) return;
+    auto pending = folder::load<PendingChange>(was_prepared ? prepared : withdrawn_order(), 0);
+    if (pending.order.before != folder.identity()) return;
+    held_.emplace(std::move(pending), folder.node_name(), station).has_withdrawn = !was_prepared;
+    withdraw();
+  } catch (const std::exception& error) {
+    station.warn(fmt::format("it cannot take up the last order for a change: {}", error.what()));
   }
-  std::filesystem::remove(folder / folder::changing_file);
 }
 
 std::filesystem::path ChangeDesk::path() const { return storage::present_path(folder_.path()); }
+
+std::filesystem::path ChangeDesk::withdrawn_order() const {
+  return path() / folder::offered_directory / change::withdrawn_order_name;
+}
 
 void ChangeDesk::foresee() const {
   const folder::FolderView now{path()};  // Copies may have moved.
@@ -24,11 +44,24 @@ void ChangeDesk::foresee() const {
                 change::read_folder(now, {}, nullptr, true), change::export_seed);
 }
 
+void ChangeDesk::hold_room(const protocol::HoldRoom& asked) {
+  const std::lock_guard lock{mutex_};
+  if (has_stopped()) throw Error("another apply is under way");
+  if (asked.bytes.empty()) return change::release_room(path(), asked.id);
+  leases_[asked.id] = std::chrono::steady_clock::now() + protocol::change_lease;
+  // Its shards must still be able to log the stop.
+  change::hold_room(path(), asked.id, asked.bytes, shard::Room::last_reserve);
+}
+
 void ChangeDesk::prepare(const protocol::PrepareChange& asked, ByteView signed_order) {
   const std::lock_guard lock{mutex_};
-  if (pending_ && pending_->order.id != asked.id) throw Error("another apply is under way");
-  if (asked.withdraws) return withdraw();
-  if (!pending_) {
+  const bool is_held = held_ && held_->pending.order.id == asked.id;
+  if (!is_held && (is_prepared() || has_stopped())) throw Error("another apply is under way");
+  if (asked.withdraws) {
+    if (is_held && !has_stopped()) forget();  // `apply` has told no node to exit.
+    return;
+  }
+  if (!is_prepared() && !has_stopped()) {
     if (signed_order.empty()) throw Error("the change has lapsed");
     PendingChange pending{.order = folder::unpack<change::Order>(
                               trust::open_operators_file(station_.credentials.get(), signed_order),
@@ -40,44 +73,68 @@ void ChangeDesk::prepare(const protocol::PrepareChange& asked, ByteView signed_o
     // `apply` has heard from every node in this generation, so none still needs an earlier verdict.
     offered.remove_all(change::offered_prefix);
     folder::store(path() / folder::changing_file, pending, 0);
-    pending_ = std::move(pending);
+    legacy_.set_change(token_of(pending.order, resumptions_));
+    held_.emplace(std::move(pending), folder_.node_name(), station_);
   }
-  until_ = std::chrono::steady_clock::now() + protocol::change_lease;
+  leases_[asked.id] = std::chrono::steady_clock::now() + protocol::change_lease;
 }
 
 void ChangeDesk::withdraw() {
-  if (is_prepared()) withdraw_from(std::exchange(pending_, {}).value().order, path(), folder_.node_name());
+  if (!is_prepared()) return;
+  change::withdraw_from(held_->pending.order, path(), folder_.node_name());
+  folder::store(withdrawn_order(), held_->pending, 0);
+  std::filesystem::remove(path() / folder::changing_file);
+  held_->has_withdrawn = true;
 }
 
-void ChangeDesk::expire() {
-  const std::unique_lock lock{mutex_, std::try_to_lock};
-  if (lock && std::chrono::steady_clock::now() > until_) withdraw();
-}
-
-void ChangeDesk::give_up() try {
-  const std::lock_guard lock{mutex_};
+void ChangeDesk::forget() {
   withdraw();
-} catch (const std::exception& error) {
-  station_.warn(fmt::format("its next start withdraws from the change: {}", error.what()));
+  std::filesystem::remove(withdrawn_order());
+  held_.reset();
 }
 
-bool ChangeDesk::begin() {
-  const std::lock_guard lock{mutex_};
-  if (!pending_) return false;
-  if (std::exchange(pending_->stage, PendingChange::Stage::stopped) == PendingChange::Stage::prepared) {
-    try {
-      folder::store(path() / folder::changing_file, *pending_, 0);
-    } catch (const std::exception& error) {
-      station_.warn(fmt::format("it starts again without the change: {}", error.what()));
-    }
+void ChangeDesk::stop() {
+  held_->pending.stage = PendingChange::Stage::stopped;
+  try {
+    folder::store(path() / folder::changing_file, held_->pending, 0);
+    std::filesystem::remove(withdrawn_order());
+  } catch (const std::exception& error) {
+    station_.warn(fmt::format("it starts again without the change: {}", error.what()));
   }
-  return true;
 }
 
-bool ChangeDesk::shows_stop(const std::string& file) {
+bool ChangeDesk::review() {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock || has_stopped()) return false;
+  const auto now = std::chrono::steady_clock::now();
+  std::erase_if(leases_, [&](const auto& lease) {
+    if (now > lease.second) change::release_room(path(), lease.first);
+    return now > lease.second;
+  });
+  if (!held_) return false;
+
+  held_->peers.turn({});
+  const change::Standing own{.has_withdrawn = held_->has_withdrawn};
+  const std::optional<change::Verdict> verdict = held_->watch.verdict(own);
+  if (verdict && verdict->kind == change::Verdict::Kind::refused) {
+    forget();
+  } else if (verdict || held_->watch.has_any_stopped()) {
+    stop();
+  } else if (!leases_.contains(held_->pending.order.id)) {
+    withdraw();
+  }
+  return has_stopped();
+}
+
+bool ChangeDesk::exit(bool for_change) {
   const std::lock_guard lock{mutex_};
-  return pending_ && is_prepared() &&
-         (file == change::export_name(pending_->order) || file == change::verdict_name(pending_->order));
+  try {
+    if (!for_change) withdraw();
+  } catch (const std::exception& error) {
+    station_.warn(fmt::format("its next start withdraws from the change: {}", error.what()));
+  }
+  if (for_change && held_ && !has_stopped()) stop();
+  return has_stopped();
 }
 
 }  // namespace tw::node

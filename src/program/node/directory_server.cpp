@@ -95,8 +95,7 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
     if (peer != nullptr && !peer->operates() && !is_for_anyone(question))
       throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
-      if (!exit->for_change) changes_.give_up();
-      starts_again_ = changes_.begin() || exit->for_change || starts_again_;
+      starts_again_ = changes_.exit(exit->for_change) || exit->for_change || starts_again_;
       if (starts_again_) {
         // To clients it is an outage, after which they carry on. No other stop may take it for an exit.
         answer = exit->for_change ? protocol::Answer{protocol::Exiting{exit->outcome}}
@@ -162,7 +161,6 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question)) {
     if (CodeLender::serves(*asked)) return lender_.read(*asked);
-    if (changes_.shows_stop(asked->name) && changes_.begin()) on_exit_(std::nullopt, true);
     if (!asked->name.empty()) return OfferedFiles{setup_.folder.path()}.read(*asked);
     const ByteView reply = replies_[client];
     const ByteView rest = reply.subspan(std::min(asked->offset, reply.size()));
@@ -180,6 +178,8 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
     code_.move_devices(move->modules);
   } else if (const auto* change = std::get_if<protocol::PrepareChange>(&question)) {
     changes_.prepare(*change, std::exchange(uploads_[client], {}));
+  } else if (const auto* room = std::get_if<protocol::HoldRoom>(&question)) {
+    changes_.hold_room(*room);
   } else if (std::holds_alternative<protocol::ForeseeChange>(question)) {
     changes_.foresee();
   } else {

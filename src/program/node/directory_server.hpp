@@ -20,8 +20,7 @@ namespace tw::node {
 /// Answers clients' questions on a thread of its own, since the first one has to load the whole plan.
 class DirectoryServer {
  public:
-  /// A node that has missed the order to exit for a change does not learn the outcome.
-  using OnExit = std::function<void(const std::optional<protocol::StopOutcome>&, bool for_change)>;
+  using OnExit = std::function<void(const protocol::StopOutcome&, bool for_change)>;
   using TakeCall = std::function<void(net::Stream, PermitOf)>;
 
   /// `adopt` and `on_exit` are called on the server's thread.

@@ -135,7 +135,7 @@ class Node final : Overseer {
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};
   CodeReceiver code_receiver_{setup_};
-  ChangeDesk changes_{setup_.folder, setup_.station};
+  ChangeDesk changes_{setup_.folder, setup_.station, containment_.legacy(), snapshots_.first_marker()};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -169,8 +169,8 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       directory_(
           setup_, controls_, monitor_, code_receiver_, changes_, black_box_,
           [this](const KnownNodes& known) { take_up(known, setup_, holdings_, containment_, workers_); },
-          [this](const std::optional<protocol::StopOutcome>& outcome, bool for_change) {
-            loop_.post([=, this] { outcome ? on_stopped(*outcome, for_change) : quit_for_change(); });
+          [this](const protocol::StopOutcome& outcome, bool for_change) {
+            loop_.post([=, this] { on_stopped(outcome, for_change); });
           }) {}
 
 void Node::quit_for_change() {
@@ -394,9 +394,9 @@ void Node::tick() {
   tell_counters();
   tell_of_correction();
   try {
-    changes_.expire();
+    if (!leaving_ && changes_.review()) quit_for_change();
   } catch (const std::exception& error) {
-    spdlog::warn("it cannot note that a change has lapsed: {}", error.what());
+    spdlog::warn("it cannot note what has become of a change: {}", error.what());
   }
   review_nodes();
   // One node sees an agreed stop through, unless the process that started the nodes does.

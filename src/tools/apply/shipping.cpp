@@ -10,6 +10,8 @@
 namespace tw::apply {
 namespace {
 
+constexpr std::size_t calls_at_once = 16;
+
 bool keeps(client::NodeCall& node, CodeId module) {
   const protocol::Download size{std::string{folder::kept_code_prefix} + code_name(module),
                                 std::numeric_limits<std::uint64_t>::max()};
@@ -29,7 +31,6 @@ Nodes::Nodes(const client::Survey& survey, const std::filesystem::path& identity
       patience_(patience) {}
 
 std::vector<std::string> Nodes::call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const {
-  constexpr std::size_t calls_at_once = 16;
   std::vector<std::string> objections(survey_.nodes.size());
   const auto visit = [&](NodeId node) {
     const protocol::NodeEntry& entry = survey_.nodes[node].entry;
@@ -56,9 +57,28 @@ std::vector<std::string> Nodes::call_each(const std::function<void(NodeId, clien
   return objections;
 }
 
+void Nodes::tell_each(const protocol::Question& question) const {
+  boost::asio::thread_pool callers{std::min(calls_at_once, survey_.nodes.size())};
+  for (const client::NodeState& node : survey_.nodes) {
+    if (node.failure || node.is_gone) continue;
+    boost::asio::post(callers, [&] {
+      try {
+        brief_call(node.entry).ask<protocol::Taken>(question);
+      } catch (const ClientError&) {
+        return;
+      }
+    });
+  }
+  callers.join();
+}
+
+client::NodeCall Nodes::brief_call(const protocol::NodeEntry& node) const {
+  return {{node.host, node.port}, credentials_, std::min<Duration>(patience_, std::chrono::seconds{3})};
+}
+
 std::optional<Bytes> Nodes::download(const protocol::NodeEntry& node, const std::string& name) const {
   try {
-    return client::NodeCall{{node.host, node.port}, credentials_, patience_}.download(name);
+    return brief_call(node).download(name);
   } catch (const Unavailable&) {
     return std::nullopt;
   }

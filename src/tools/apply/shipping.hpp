@@ -29,6 +29,8 @@ class Nodes {
 
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
+  /// Calls all at once, and waits only briefly for each. One that is out of reach or refuses is passed over.
+  void tell_each(const protocol::Question& question) const;
 
   [[nodiscard]] Bytes signed_file(Bytes body) const {
     return trust::signed_file(credentials_.get(), std::move(body));
@@ -37,6 +39,8 @@ class Nodes {
   [[nodiscard]] std::optional<Bytes> download(const protocol::NodeEntry& node, const std::string& name) const;
 
  private:
+  [[nodiscard]] client::NodeCall brief_call(const protocol::NodeEntry& node) const;
+
   const client::Survey& survey_;
   std::shared_ptr<trust::Credentials> credentials_;
   Duration patience_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/random.hpp"
+#include "change/agreement.hpp"
 #include "change/change.hpp"
 #include "change/live_settings.hpp"
 #include "module/load.hpp"
@@ -23,12 +24,13 @@ StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, c
   for (const client::NodeState& node : survey.nodes) {
     if (!node.failure && !node.is_gone) order_.nodes.push_back(node.entry);
   }
-  // The one that combines runs every migration, and only a node with a Python shard is sure to have Python.
+  // A shard's copies are on different racks. A keeper may have to run every migration, and only a node with a
+  // Python shard is sure to have Python.
   const auto python = std::ranges::find_if(after.plan.shards, &ShardSpec::runs_python);
-  if (python == after.plan.shards.end()) return;
-  const std::string& name = after.plan.cluster.nodes[python->copies.front().node].name;
-  std::ranges::stable_partition(order_.nodes,
-                                [&](const protocol::NodeEntry& node) { return node.name == name; });
+  const ShardSpec& model = python == after.plan.shards.end() ? after.plan.shards.front() : *python;
+  std::ranges::stable_sort(order_.nodes, {}, [&](const protocol::NodeEntry& node) {
+    return std::ranges::find(model.copies, after.plan.cluster.find(node.name), &WorkerAddress::node);
+  });
 }
 
 change::Review StoppedChange::foresee() {
@@ -52,18 +54,23 @@ change::Review StoppedChange::foresee() {
   order_.before = exports.front().identity;
   for (const change::Export& each : exports)
     last_common_tag_ = std::max(last_common_tag_, change::latest_edition(each.shards).last_common_tag);
-  review = change::combine(
-               std::move(exports), after_, {},
-               {.drops = order_.drops, .dry_run = true, .is_applied = true, .keepers = order_.keepers()})
-               .review;
+  change::Combined combined = change::combine(
+      std::move(exports), after_, {},
+      {.drops = order_.drops, .dry_run = true, .is_applied = true, .keepers = order_.keeper_names()});
+  review = std::move(combined.review);
+  if (review.refused()) return review;
   needed_ports_ = review.needed_ports;
+  rooms_ = std::move(combined.rooms);
+  review.obstacles = hold_room();
+  nodes_.tell_each(protocol::HoldRoom{order_.id});
   return review;
 }
 
-void StoppedChange::tell_all(bool withdraws) const {
-  // One that is not reached withdraws by itself.
-  std::ignore = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
-    call.ask<protocol::Taken>(protocol::PrepareChange{order_.id, withdraws});
+std::vector<std::string> StoppedChange::hold_room() const {
+  return nodes_.call_each([&](NodeId node, client::NodeCall& call) {
+    const auto its = rooms_.find(survey_.nodes[node].entry.name);
+    if (its != rooms_.end())
+      call.ask<protocol::Taken>(protocol::HoldRoom{order_.id, {its->second.begin(), its->second.end()}});
   });
 }
 
@@ -91,10 +98,11 @@ Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
   std::vector<std::string> objections =
       nodes_.ship(after_.catalog, {order_.modules.begin(), order_.modules.end()}, true);
   if (objections.empty()) objections = prepare(stop);
+  std::jthread renewing{[this](const std::stop_token& done) {
+    while (os::rest(protocol::change_lease / 5, done)) nodes_.tell_each(protocol::PrepareChange{order_.id});
+  }};
+  if (objections.empty()) objections = hold_room();
   if (objections.empty()) {
-    const std::jthread renewing{[this](const std::stop_token& done) {
-      while (os::rest(protocol::change_lease / 5, done)) tell_all(false);
-    }};
     std::vector<std::string> addresses;
     addresses.reserve(order_.nodes.size());
     for (const protocol::NodeEntry& node : order_.nodes)
@@ -113,22 +121,33 @@ Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
     if (stopped.ending == protocol::Ending::called_off)
       objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};
   }
+  renewing.request_stop();
   if (objections.empty()) return await_verdict(review);
-  tell_all(true);
+  // One that is not reached withdraws by itself.
+  nodes_.tell_each(protocol::PrepareChange{order_.id, true});
   return {Outcome::Kind::unavailable, objections.front()};
 }
 
 Outcome StoppedChange::await_verdict(change::Review& review) const {
   const auto end = std::chrono::steady_clock::now() + std::chrono::minutes{2};
-  for (; std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
-    const std::optional<Bytes> file = nodes_.download(order_.nodes.front(), change::verdict_name(order_));
+  std::vector<change::Keeper> keepers(order_.keepers());
+  for (std::size_t turn = 0; std::chrono::steady_clock::now() < end; turn = (turn + 1) % keepers.size()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    const protocol::NodeEntry& keeper = order_.nodes[turn];
+    const std::optional<Bytes> standing = nodes_.download(keeper, change::standing_name(order_, turn));
+    if (!standing) continue;
+    keepers[turn].standing = folder::unpack<change::Standing>(*standing, order_.id, "a standing");
+    if (change::have_most_withdrawn(keepers))
+      return {Outcome::Kind::refused,
+              "the earlier plan has started again, since too few nodes stopped for it"};
+    const std::optional<Bytes> file = nodes_.download(keeper, change::verdict_name(order_));
     if (!file) continue;
     const auto verdict = folder::unpack<change::Verdict>(*file, order_.id, "the verdict");
     if (verdict.kind == change::Verdict::Kind::refused)
       return {Outcome::Kind::refused,
               fmt::format("the earlier plan has started again, since {}", verdict.obstacles.at(0))};
-    const std::optional<Bytes> made = nodes_.download(order_.nodes.front(), change::result_name(order_));
-    if (!made) continue;  // The node is starting again.
+    const std::optional<Bytes> made = nodes_.download(keeper, change::result_name(order_, verdict.proposal));
+    if (!made) continue;  // It is starting again, or did not vote.
     auto [stop, edits, losses, kept] = folder::unpack<change::Result>(*made, order_.id, "the result");
     review = {.stop = stop,
               .generation = review.generation,
@@ -138,8 +157,8 @@ Outcome StoppedChange::await_verdict(change::Review& review) const {
               .made = true};
     return {};
   }
-  return {Outcome::Kind::unknown,
-          fmt::format("{} has given no verdict, and the other nodes wait for it", order_.nodes.front().name)};
+  return {Outcome::Kind::unknown, fmt::format("there is no verdict, for which most of {} must be up",
+                                              fmt::join(order_.keeper_names(), ", "))};
 }
 
 }  // namespace tw::apply

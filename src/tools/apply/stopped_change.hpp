@@ -17,7 +17,8 @@ class StoppedChange {
   StoppedChange(const client::Survey& survey, const Nodes& nodes, const config::Prepared& after,
                 change::Drops drops);
 
-  /// Changes nothing. A node that is out of reach is among the obstacles.
+  /// Changes nothing, but has each node set its room aside for a moment. A node that is out of reach is among
+  /// the obstacles.
   change::Review foresee();
   /// After that has passed. Returns once the nodes have a verdict. If they have made the change, `review`
   /// then tells what it really kept and dropped.
@@ -26,14 +27,17 @@ class StoppedChange {
  private:
   /// Gives each node the order. Returns their objections.
   [[nodiscard]] std::vector<std::string> prepare(const client::StopOptions& stop) const;
-  void tell_all(bool withdraws) const;
+  /// Returns the objections.
+  [[nodiscard]] std::vector<std::string> hold_room() const;
   [[nodiscard]] Outcome await_verdict(change::Review& review) const;
 
   const client::Survey& survey_;
   const Nodes& nodes_;
   const config::Prepared& after_;
   change::Order order_;
-  std::set<FederateId> needed_ports_;  // As foreseen.
+  // As foreseen.
+  std::set<FederateId> needed_ports_;
+  std::map<std::string, change::RoomNeeded> rooms_;
   Time last_common_tag_ = history::at_once;
 };
 

@@ -3,7 +3,9 @@
 #include <random>
 #include <set>
 
+#include "change/agreement.hpp"
 #include "change/carried_modules.hpp"
+#include "change/pending.hpp"
 #include "change/read_folders.hpp"
 #include "change/successor.hpp"
 #include "folder/directory_turn.hpp"
@@ -230,6 +232,17 @@ void install_all(const fs::path& data, const Progress& progress) {
   discard(pack);
 }
 
+/// The other nodes must no longer count its vote, if it has stopped for an `apply`.
+bool cancel_on(const fs::path& path) {
+  if (!fs::exists(path / folder::changing_file) || !fs::exists(path / folder::frozen_file)) return thaw(path);
+  const Order order = folder::load<PendingChange>(path / folder::changing_file, 0).order;
+  const fs::path verdict = path / folder::offered_directory / verdict_name(order);
+  if (fs::exists(verdict) && folder::load<Verdict>(verdict, order.id).kind == Verdict::Kind::made)
+    throw Error("{} is past the point of no return. Start its node to finish the change", path.string());
+  withdraw_from(order, path, folder::FolderView{path}.node_name());
+  return thaw(path);
+}
+
 /// With its file.
 std::pair<Plan, Bytes> ending_plan(const std::vector<Export>& exports) {
   const auto holder = std::ranges::find_if(exports, [](const Export& each) { return !each.plan.empty(); });
@@ -310,6 +323,29 @@ protocol::GenerationEnd end_of(const std::vector<Export>& exports) {
   return end;
 }
 
+Coverage coverage_of(const std::vector<Export>& exports) {
+  if (std::ranges::all_of(exports, [](const Export& each) { return each.plan.empty(); }))
+    return Coverage::too_few;
+  std::map<ShardId, std::vector<std::pair<const SavedShard*, bool>>> copies;
+  for (const Export& each : exports) {
+    for (const SavedShard& copy : each.shards) {
+      if (copy.last > 0) copies[copy.id].emplace_back(&copy, each.is_current);
+    }
+  }
+  Coverage coverage = Coverage::enough;
+  for (const Plan plan = ending_plan(exports).first; const ShardSpec& shard : plan.shards) {
+    auto& its = copies[shard.id];
+    if (its.size() <= shard.copies.size() / 2) return Coverage::too_few;
+    // One without the stop may have lost its place, and the others could then go on without it.
+    const auto end = [](const auto& each) { return std::pair{each.first->term, each.first->last}; };
+    const std::optional<Tag> stop = std::ranges::max(its, {}, end).first->tables.stop;
+    std::erase_if(its, [&](const auto& each) { return each.first->tables.stop != stop; });
+    const auto current = std::ranges::count_if(its, [](const auto& each) { return each.second; });
+    if (!is_quorum(its.size(), current, shard.copies.size())) coverage = Coverage::doubtful;
+  }
+  return coverage;
+}
+
 Plan with_nodes_in_force(Plan plan, const NodeList& list) {
   // Those that took the planner's number of threads go on doing so.
   const std::uint32_t chosen =
@@ -346,12 +382,13 @@ std::size_t cancel(const fs::path& path) {
   };
   if (folder::is_data_folder(path)) {
     require_no_pack(fs::absolute(path / "..").lexically_normal());
-    return thaw(path) ? 1 : 0;
+    return cancel_on(path) ? 1 : 0;
   }
   const storage::Descriptor lock = folder::take_turn_in(path);
   require_no_pack(path);
   const auto folders = folder::find_folders({path});
-  return std::ranges::count_if(folders, [](const folder::FolderView& folder) { return thaw(folder.path()); });
+  return std::ranges::count_if(folders,
+                               [](const folder::FolderView& folder) { return cancel_on(folder.path()); });
 }
 
 void export_folder(const fs::path& path, const fs::path& file, const Options& options) {
@@ -375,6 +412,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
     add_records(saved, folder, options.progress);
     saved.folder = freeze(*held);
   }
+  saved.is_current = options.is_current;
   folder::store(file, saved, export_seed);
 }
 
@@ -404,9 +442,10 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   CarriedWithCode carried =
       carry_exports(before, exports, after, records, options, options.is_applied ? From::apply : From::stop);
   Combined combined{std::move(carried.review)};
-  if (options.is_applied && !carried.seeds.empty())
-    combined.review.obstacles =
-        find_lack_of_room(after.plan, sizes_of(plan_bytes, carried, records), rooms, options.keepers);
+  if (options.is_applied && !carried.seeds.empty()) {
+    combined.rooms = room_needed(after.plan, sizes_of(plan_bytes, carried, records), rooms, options.keepers);
+    combined.review.obstacles = find_lack_of_room(combined.rooms, rooms);
+  }
   if (options.dry_run || carried.seeds.empty() || combined.review.refused()) return combined;
   combined.identity =
       write_pack(pack, exports.front().identity, exports, after.plan, carried, records, end).after;

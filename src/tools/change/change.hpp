@@ -24,6 +24,7 @@ struct Options {
   Progress progress = [](const std::string&) {};
   bool is_applied = false;  // By `apply --stop`. The nodes have stopped for it, even if it alters nothing.
   std::vector<std::string> keepers{};  // Of such a change, as in its Order.
+  bool is_current = false;             // For an export, as in it.
 };
 
 /// The whole change, where `data` holds every node's folder. One that was cut short is finished first.
@@ -38,8 +39,9 @@ void export_folder(const std::filesystem::path& folder, const std::filesystem::p
 
 struct Combined {
   Review review;
-  folder::Identity identity;    // After the change, if it was made.
-  std::vector<Index> starts{};  // Of each new log, after what it was given.
+  folder::Identity identity;                  // After the change, if it was made.
+  std::vector<Index> starts{};                // Of each new log, after what it was given.
+  std::map<std::string, RoomNeeded> rooms{};  // By node, for `apply --stop`.
 };
 Combined combine(const std::vector<std::filesystem::path>& exports, const std::filesystem::path& pack,
                  const Options& options);
@@ -60,6 +62,11 @@ Combined restore(Backup backup, const std::filesystem::path& data, const std::fi
 
 /// Its cluster gains the added nodes, and marks the retired ones.
 Plan with_nodes_in_force(Plan plan, const NodeList& list);
+
+enum class Coverage : std::uint8_t { too_few, doubtful, enough };
+/// Whether a change may do without the other nodes, which may be running. It is `doubtful` if each shard has
+/// a majority here, but only by counting a disk that may be old, or one that has missed the stop.
+Coverage coverage_of(const std::vector<Export>& exports);
 
 /// By the copy of each shard that ends last, which is the one that the change goes by.
 protocol::GenerationEnd end_of(const std::vector<Export>& exports);

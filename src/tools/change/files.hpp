@@ -57,6 +57,7 @@ struct Export {
   std::vector<TypeCode> first_modules{};   // None if the folder is from before format 6.
   std::vector<TypeCode> device_modules{};  // What its drivers and devices last ran. A backup has none.
   DiskRoom room{};
+  bool is_current = false;  // Its node had run without a break since it took the order of an `apply --stop`.
 };
 
 namespace old {

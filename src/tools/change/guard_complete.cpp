@@ -18,13 +18,13 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
 }
 
 /// What the change leaves of each federate's past.
-struct Standing {
+struct Foothold {
   bool unchanged = false;  // It always waited, and still sends only where it may have before.
   Tag passed;              // It must be brought no tag before this.
   bool is_new = false;     // To waiting, at least.
 };
 
-std::vector<Standing> standings(const Crossing& crossing) {
+std::vector<Foothold> footholds(const Crossing& crossing) {
   const std::vector<bool> was_guarded = audit::need_the_whole_picture(crossing.before);
   std::map<std::string_view, bool> same_types;
   const auto is_same_type = [&](const abi::TypeInfo& before, const abi::TypeInfo& after) {
@@ -33,7 +33,7 @@ std::vector<Standing> standings(const Crossing& crossing) {
     if (is_first) same->second = std::ranges::count(compare(before, after), "type changed", &Edit::kind) == 0;
     return same->second;
   };
-  std::vector<Standing> all;
+  std::vector<Foothold> all;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const FederateId was = crossing.lineage.predecessor(is);
     const history::Snapshot& heir = crossing.heir(is);
@@ -94,12 +94,12 @@ bool is_new_or_shorter(const Crossing& crossing, FederateId is, std::size_t inpu
 /// new way leads to a federate that need not have waited for them.
 void list_needed_ports(const Crossing& crossing, const std::vector<bool>& guarded) {
   const Atlas& after = crossing.after;
-  const std::vector<Standing> standing = standings(crossing);
+  const std::vector<Foothold> foothold = footholds(crossing);
   std::vector<FederateId> unvisited;
   for (FederateId is = 0; is < after.size(); ++is) {
     for (std::size_t input = 0; guarded[is] && input < after.sources(is).size(); ++input) {
       const FederateId sender = after.sources(is)[input].sender;
-      if (standing[is].is_new || !standing[sender].unchanged || is_new_or_shorter(crossing, is, input))
+      if (foothold[is].is_new || !foothold[sender].unchanged || is_new_or_shorter(crossing, is, input))
         unvisited.push_back(sender);
     }
   }
@@ -132,7 +132,7 @@ void guard_complete_federates(const Crossing& crossing) {
   }
   if (laggards.empty()) return;
   std::ranges::sort(laggards);
-  const std::vector<Standing> standing = standings(crossing);
+  const std::vector<Foothold> foothold = footholds(crossing);
 
   // New ways out of each federate, to receivers that matter.
   std::vector<std::vector<FederateId>> new_receivers(after.size());
@@ -140,7 +140,7 @@ void guard_complete_federates(const Crossing& crossing) {
     if (!guarded[is]) continue;
     for (std::size_t input = 0; input < crossing.lineage.old_inputs(is).size(); ++input) {
       const audit::Source& source = after.sources(is)[input];
-      if (!standing[is].unchanged || !standing[source.sender].unchanged ||
+      if (!foothold[is].unchanged || !foothold[source.sender].unchanged ||
           is_new_or_shorter(crossing, is, input))
         new_receivers[source.sender].push_back(is);
     }
@@ -152,7 +152,7 @@ void guard_complete_federates(const Crossing& crossing) {
       const auto [id, anew] = unvisited.back();
       unvisited.pop_back();
       if (!guarded[id] || std::exchange(reached[id][anew ? 1 : 0], true)) continue;
-      if (anew && cause < standing[id].passed) {
+      if (anew && cause < foothold[id].passed) {
         crossing.review.obstacles.push_back(
             fmt::format("{} may still send at {}, and the change would bring that to {}, which is past "
                         "it and must miss nothing. "

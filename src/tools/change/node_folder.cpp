@@ -57,7 +57,7 @@ std::vector<StatedAddress> carry_addresses(const folder::FolderView& before, con
 
 /// Makes the whole of the new folder in a place of its own. The last file says that it is whole.
 void stage(const fs::path& pack, const Manifest& manifest, const std::string& node, const fs::path& staging,
-           const std::optional<folder::DataFolder>& before) {
+           const std::optional<folder::DataFolder>& before, BootMarks* marks) {
   remove_durably(staging);
   folder::Kit kit = folder::read_kit(pack, node);
   if (before) kit.known.addresses = carry_addresses(*before, kit.part.cluster);
@@ -76,7 +76,9 @@ void stage(const fs::path& pack, const Manifest& manifest, const std::string& no
     }
     const auto log = storage::open_log(staging / folder::log_directory(shard.id), {.wake = waiter.wake()});
     plant(*log, std::move(seed));
+    if (marks != nullptr) found_copy(*log, staged.copy_of(shard), shard.copies.size(), manifest.after.change);
     waiter.until_synced(*log);
+    if (marks != nullptr) replication::Marker{&(*marks)[shard.id], *log}.begin();
   }
   sync_names(staging);
   folder::store(staging / manifest_file, manifest.after, 0);
@@ -221,7 +223,7 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
 }
 
 // The old label stays until the new one replaces it, and so does the file that keeps the node from starting.
-Installed install(const fs::path& pack, const fs::path& folder, const std::string& node) {
+Installed install(const fs::path& pack, const fs::path& folder, const std::string& node, BootMarks* marks) {
   const auto manifest = folder::load<Manifest>(pack / manifest_file, manifest_seed);
   const auto found = std::ranges::find(manifest.exported, node, &Frozen::node);
   const Frozen* exported = found == manifest.exported.end() ? nullptr : &*found;
@@ -262,7 +264,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     if (moved_in)
       throw Error("{} holds logs that are not this change's. Finish the change that put them there",
                   folder.string());
-    stage(pack, manifest, node, staging, held);
+    stage(pack, manifest, node, staging, held, marks);
   }
   if (labelled && !folder::is_data_folder(earlier)) archive(folder, earlier);
   if (labelled && fs::exists(pack / folder::end_file)) copy_file(pack, earlier, folder::end_file);

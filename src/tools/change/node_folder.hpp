@@ -4,6 +4,7 @@
 // All throw Error.
 
 #include "change/files.hpp"
+#include "replication/boot_mark.hpp"
 
 namespace tw::change {
 
@@ -20,10 +21,14 @@ bool thaw(const std::filesystem::path& folder);
 Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeStore* kept = nullptr,
                    bool running = false);
 
+using BootMarks = std::map<ShardId, replication::BootMark>;
+
 enum class Installed : std::uint8_t { now, already, retired };
 
-/// Gives the node its new shards. What it had moves to the folder `generation-N` inside.
+/// Gives the node its new shards. What it had moves to the folder `generation-N` inside. With `marks`, which
+/// are for a folder that will run where it is, its copies are founded, and it gets a mark for each that this
+/// call has made.
 Installed install(const std::filesystem::path& pack, const std::filesystem::path& folder,
-                  const std::string& node);
+                  const std::string& node, BootMarks* marks = nullptr);
 
 }  // namespace tw::change

@@ -22,19 +22,20 @@ std::vector<std::string> lack_of_room(std::array<std::uint64_t, 4> free, std::st
         {name, {std::string(1, disks[node]), free[node] * mebibyte}, node == 0 ? 0 : 100 * mebibyte});
   }
   plan.shards = {{.copies = {{1}, {2}, {3}}}};
-  return find_lack_of_room(plan, {{100 * mebibyte}}, nodes, std::vector<std::string>{"a", "b", "c"});
+  return find_lack_of_room(
+      room_needed(plan, {{100 * mebibyte}}, nodes, std::vector<std::string>{"a", "b", "c"}), nodes);
 }
 
 TEST(RoomForAChange, DependsOnEachNodesPartInIt) {
-  EXPECT_THAT(lack_of_room({400, 628, 628, 428}), IsEmpty());
+  EXPECT_THAT(lack_of_room({401, 629, 629, 429}), IsEmpty());
   EXPECT_THAT(
-      lack_of_room({399, 628, 627, 427}),
-      ElementsAre(HasSubstr("disk of a, which has 399"), HasSubstr("disk of c"), HasSubstr("disk of d")));
+      lack_of_room({400, 629, 628, 428}),
+      ElementsAre(HasSubstr("disk of a, which has 400"), HasSubstr("disk of c"), HasSubstr("disk of d")));
 }
 
 TEST(RoomForAChange, IsAddedUpForNodesThatShareADisk) {
-  EXPECT_THAT(lack_of_room({400, 1000, 1000, 428}, "1223"),
-              ElementsAre(HasSubstr("1257 MiB on the disk of b, c")));
+  EXPECT_THAT(lack_of_room({401, 1000, 1000, 429}, "1223"),
+              ElementsAre(HasSubstr("1259 MiB on the disk of b, c")));
 }
 
 }  // namespace

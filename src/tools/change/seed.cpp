@@ -4,6 +4,7 @@
 
 #include "history/batch.hpp"
 #include "replication/disk_state.hpp"
+#include "replication/local.hpp"
 #include "shard/recover/tables.hpp"
 
 namespace tw::change {
@@ -173,6 +174,20 @@ void plant(storage::Log& log, Seed seed) {
                 std::make_shared<const Bytes>(std::move(entry.batch))});
   }
   log.save_ballot({.term = first_term, .incarnation = replication::next_incarnation({})});
+}
+
+void found_copy(storage::Log& log, std::uint32_t self, std::uint32_t copies, std::uint32_t change) {
+  const storage::StartNumber first_start = (std::uint64_t{1} << 32U) | replication::least_claim | change;
+  storage::Ballot ballot = log.ballot();
+  for (std::uint32_t copy = 0; copy < copies; ++copy) {
+    ballot.roster.at(copy) = ballot.places.at(copy).start = first_start;
+    ballot.starts.at(copy) = {first_start};
+  }
+  ballot.voted_for = self;
+  ballot.wrote_as = first_start;
+  ballot.has_sure_vacancies = true;
+  ballot.birthmark = log.birthmark();
+  log.save_ballot(ballot);
 }
 
 }  // namespace tw::change

@@ -34,4 +34,8 @@ Index index_after(const Seed& seed);
 /// Fills an empty log. Each copy gets the same, and then starts as one that has taken part before.
 void plant(storage::Log& log, Seed seed);
 
+/// Makes a planted log that of a copy which has joined with all its peers, as each of theirs will say too. So
+/// a boot mark can speak for it, and a majority can start. `change` is random, and the same on every node.
+void found_copy(storage::Log& log, std::uint32_t self, std::uint32_t copies, std::uint32_t change);
+
 }  // namespace tw::change
