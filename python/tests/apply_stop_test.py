@@ -33,12 +33,10 @@ class Sum(tw.Federate):
 HOLDS_THE_COMBINER = """
 class Audit(Sum): pass
 
-if os.path.exists("{gate}") and "--name=" in (words := open(f"/proc/{{os.getppid()}}/cmdline").read()):
-    with open("{gate}", "w") as gate:
-        gate.write(words)
+if "--name=" in (words := open(f"/proc/{{os.getppid()}}/cmdline").read()):
+    open("{gate}-holds-" + words.partition("--name=node")[2][0], "w").close()
     while not os.path.exists("{gate}-is-open"):
         time.sleep(0.01)
-    os.remove("{gate}")
 """
 FILE = """
 module = "sums.py"
@@ -295,14 +293,14 @@ class ApplyStopTest(unittest.TestCase):
     def test_a_node_finishes_though_the_one_that_combined_is_gone(self):
         self.start_separate_nodes()
         gate = self.desk / "gate"
-        os.mkfifo(gate)
         (self.desk / "sums.py").write_text(MODULE + HOLDS_THE_COMBINER.format(gate=gate))
         applying = self.begin_apply()
-        combiner = int(gate.read_text().partition("--name=node")[2][0])
+        combiner = int(wait_for("the combiner", lambda: list(self.desk.glob("gate-holds-?")))[0].name[-1])
         late, third = (number for number in range(3) if number != combiner)
         folder = self.cluster.data / f"node{late}"
         wait_for("its export", self.has(f"node{late}/offered/*-export"))
-        shutil.copytree(folder, self.desk / "as it stopped")
+        shutil.copytree(folder, self.desk / "as it stopped",
+                        ignore=shutil.ignore_patterns("*.draft", "*-standing-*", "room-*"))
         gate.with_name("gate-is-open").touch()
         self.assertEqual(applying.wait(PATIENCE), 0)
         wait_for("the third node", self.has(f"node{third}/generation-0"))

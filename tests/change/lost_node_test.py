@@ -21,7 +21,7 @@ PATIENCE = 120
 FEDERATION = f"""module = "{os.environ['MODULE']}"
 ingress.door = {{}}
 federate.adder.type = "Adder"
-federate.spare = {{ type = "Adder", count = %d }}
+federate.spare = {{ type = "Counter", count = %d }}
 subscriber.books.from = "adder.sum"
 connect = [{{ from = "door", to = "adder", apart = true }}]
 """
@@ -57,7 +57,8 @@ class LostNode(unittest.TestCase):
                 reserved.bind(("127.0.0.1", 0))
                 port = reserved.getsockname()[1]
                 file.write(f'[[node]]\nname = "n{node}"\nhost = "127.0.0.1"\nport = {port}\n')
-        self.assertEqual(self.call("init", "next.toml", "--data=data", "--start-in=0s").returncode, 0)
+        created = self.call("init", "next.toml", "--data=data", "--start-in=0s")
+        self.assertEqual(created.returncode, 0, created.stderr)
         for node in range(nodes):
             self.run_node(node)
         self.await_copies()

@@ -123,7 +123,8 @@ TEST(RandomChange, OneThatLeavesNodesOutStartsWithoutOthersAndEndsInTheSameState
         cluster->run_for(1ms);
         cluster->options.resume_at = start;
         cluster->options.stop_at = Tag{stop};
-        is_changed ? start_without(*cluster, choose_minority(cluster->plan(), dice), dice) : cluster->start_all();
+        is_changed ? start_without(*cluster, choose_minority(cluster->plan(), dice), dice)
+                   : cluster->start_all();
         cluster->run_until(std::max(cluster->now(), stop));
         expect_clean_stop(*cluster, stop);
         states.at(changes ? 1 : 0) = final_states(*cluster, sample.catalog);

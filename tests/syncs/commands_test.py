@@ -161,15 +161,18 @@ class Syncs(unittest.TestCase):
         self.stop(cluster)
 
     def test_no_node_acts_on_a_verdict_that_a_power_cut_could_take_back(self):
-        cluster = self.up("--nodes=4", spy={"SPY_LINGERS_AFTER": "-verdict"})
+        cluster = self.up("--nodes=4", spy={"SPY_LINGERS_AFTER": "-standing-0"})
         self.await_copies()
         (self.folder / "next.toml").write_text(FEDERATION + 'federate.more.type = "Counter"\n')
         self.run_command("apply", "next.toml", "--stop", CLUSTER, "--timeout=90s")
         self.await_copies()
         self.stop(cluster)
-        after_verdict = re.split(r"node0/offered/\S+-verdict\n", self.notes.read_text())[1]
-        before_sync, _ = after_verdict.split(f"sync\t{self.folder}/data/node0/offered\n", 1)
-        self.assertEqual(re.findall(r"node[1-3]/(?:change.pack|generation-0|\S+-verdict)", before_sync), [])
+        before_verdict = re.split(r"/offered/\S+-verdict\n", self.notes.read_text())[0]
+        self.assertNotIn("generation-0", before_verdict)
+        # A keeper stores its vote once it has the proposal.
+        votes = r"({0}/offered)/\S+-proposal\n.*\1/\S+-standing-\d\n.*sync\t\S+\1\n"
+        voters = [node for node in range(4) if re.search(votes.format(f"node{node}"), before_verdict, re.DOTALL)]
+        self.assertGreaterEqual(len(voters), 2)
 
     def test_a_copy_starts_again_once_a_shortage_has_passed(self):
         cluster = self.up("--nodes=3")

@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "model/complete_readers.hpp"
 #include "model/pools.hpp"
+#include "plan/lanes.hpp"
 
 namespace tw::plan {
 namespace {
@@ -95,7 +96,18 @@ void check_allowances(const Topology& topology, Findings& findings) {
     });
   };
   for (FederateId id = 0; id < topology.size(); ++id) check(topology.federate(id), id);
-  for (const Subscriber& subscriber : topology.federation.subscribers) check(subscriber, subscriber.from);
+  const std::vector<ShardLane> lanes = assign_lanes(topology);
+  for (const Subscriber& subscriber : topology.federation.subscribers) {
+    check(subscriber, subscriber.from);
+    const bool has_choice = complete_ancestor[subscriber.from] == none;
+    if (subscriber.states_when_full || !has_choice || lanes[subscriber.from] != ShardLane::realtime) continue;
+    findings.warning("unstated when_full", subscriber.location, [&] {
+      return fmt::format(
+          R"(if {} stays away, the shard of {} fills and its deadlines are missed. Say )"
+          R"(when_full = "gap" to drop its oldest messages instead, or "stop" to keep them all)",
+          subscriber.name, topology.federate(subscriber.from).name);
+    });
+  }
 }
 
 void mark_awaited_presence(Plan& plan) {

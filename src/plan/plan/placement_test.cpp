@@ -317,6 +317,20 @@ TEST(Allowances, ReachTheirShardsAndGiveNoGapAfterACompleteFederate) {
                                                                 HasSubstr("archive cannot have when_full")));
 }
 
+TEST(Allowances, AreAskedForWhereAnAbsentSubscriberWouldCostDeadlines) {
+  Sketch sketch;
+  const FederateId lidar = sketch.add("lidar", Sketch::ticker);
+  const FederateId guard = sketch.add("guard", Sketch::relay);
+  sketch.connect(lidar, guard);
+  sketch.subscribers.push_back({.name = "archive", .from = lidar});
+  EXPECT_THAT(sketch.problems(1), ElementsAre());
+  sketch.federates[guard].maxwait = {20ms, 20ms, 20ms};
+  EXPECT_THAT(sketch.problems(1),
+              ElementsAre(HasSubstr("warning: if archive stays away, the shard of lidar")));
+  sketch.subscribers[0].states_when_full = true;
+  EXPECT_THAT(sketch.problems(1), ElementsAre());
+}
+
 TEST(Placement, ContradictionsAreNamed) {
   Sketch sketch;
   sketch.add("f", Sketch::ticker, 2);

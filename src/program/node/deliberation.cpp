@@ -51,24 +51,29 @@ change::Verdict Deliberation::reach_verdict() {
     if (!verdict) peers_.turn(between_questions);
     warn_of_silence();
   }
-  if (verdict->kind == change::Verdict::Kind::made) {
-    change::release_room(options_.folder, order_.id, change::RoomFor::parts);
-    const std::string part = change::part_name(order_, verdict->proposal, options_.self);
-    for (std::size_t holder = 0; !fetch(part, holder); holder = (holder + 1) % order_.keepers()) {
-      peers_.turn(between_questions);
-      warn_of_silence();
-    }
-  }
+  if (verdict->kind == change::Verdict::Kind::made) fetch_own_part(verdict->proposal);
   // Also if an earlier process stored it, since that may have ended before its sync.
   folder::store(offered_.path_of(name), *verdict, order_.id);
   decided_at_ = peers_.now();
   return std::move(*verdict);
 }
 
+void Deliberation::fetch_own_part(std::uint64_t proposal) {
+  change::release_room(options_.folder, order_.id, change::RoomFor::parts);
+  const std::string part = change::part_name(order_, proposal, options_.self);
+  std::size_t holder = 0;
+  for (; !fetch(part, holder); holder = (holder + 1) % order_.keepers()) {
+    peers_.turn(between_questions);
+    warn_of_silence();
+  }
+  // A keeper that was too late to vote may yet be the last from which another node can get its part.
+  if (is_keeper()) fetch_proposal(proposal, holder);
+}
+
 void Deliberation::warn_of_silence() {
   for (std::size_t node = 0; node < order_.keepers() && peers_.now() > 5s; ++node) {
     if (watch_.is_silent(node) && warned_of_.insert(node).second)
-      spdlog::warn("the change has no verdict yet, and {} does not answer", name_of(node));
+      spdlog::warn("the change is not finished, and {} does not answer", name_of(node));
   }
 }
 

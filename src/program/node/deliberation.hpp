@@ -33,6 +33,7 @@ class Deliberation {
   void store_standing() const;
   /// Returns the verdict if that step decides it.
   std::optional<change::Verdict> take_step();
+  void fetch_own_part(std::uint64_t proposal);
   void warn_of_silence();
   void make_proposal(change::Round round);
   /// Nothing if the other keepers have gone on meanwhile.

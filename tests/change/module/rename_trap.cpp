@@ -1,7 +1,7 @@
 // Preloaded into a node, so that a test can fail it at one exact stage. Every durable file gets its name by a
-// rename. The file $TRAP_FILE has a count, a fault and the end of a name. At that many such renames the file is
-// removed, and the fault comes: `kill` or `pause` just after the rename, or `power` in its place, since no sync
-// had made it last.
+// rename. The file $TRAP_FILE has a count, a fault and the end of a name. At that many such renames the file
+// is removed, and the fault comes: `kill` or `pause` just after the rename, or `power` in its place, since no
+// sync had made it last.
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -20,7 +20,8 @@ std::string fault_at(std::string_view name) {
   int count = 0;
   std::string fault;
   std::string ending;
-  if (file == nullptr || !(std::ifstream{file} >> count >> fault >> ending) || !name.ends_with(ending)) return {};
+  if (file == nullptr || !(std::ifstream{file} >> count >> fault >> ending) || !name.ends_with(ending))
+    return {};
   if (count > 1) {
     std::ofstream{file} << count - 1 << ' ' << fault << ' ' << ending;
     return {};
