@@ -115,10 +115,12 @@ class Guard(tw.Federate):
 
     state: State"""
 
-HELD_AS_IT_COMBINES = """
+HELD_AND_THEN_FAILS_AS_IT_COMBINES = """
 import os, rates
-while os.path.exists("%s") and os.path.exists("%s/node0/changing"):
-    time.sleep(0.05)
+if os.path.exists("%s/node0/changing"):
+    while os.path.exists("%s"):
+        time.sleep(0.05)
+    raise ImportError
 """
 
 BOOKS = """
@@ -678,7 +680,8 @@ class DeploymentTest(Rig):
     def test_a_node_that_is_killed_in_a_refused_change_starts_the_earlier_plan(self):
         self.begin()
         (hold := self.folder / "hold").touch()
-        file = self.edited("import rates", HELD_AS_IT_COMBINES % (hold, self.data), guards=3, place=".")
+        held = HELD_AND_THEN_FAILS_AS_IT_COMBINES % (self.data, hold)
+        file = self.edited("import rates", held, guards=3, place=".")
         self.start(TAGWARDEN, "apply", file, "--stop", "--timeout=1min", "--cluster", self.cluster)
         combiner = int(eventually("the stop", lambda: re.search(r"which node(.) combines",
                                                                 self.nodes[0].log.read_text()))[1])

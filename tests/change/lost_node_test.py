@@ -1,7 +1,7 @@
 """Nodes fail at chosen stages of an `apply --stop`, while a client publishes and a durable subscriber reads.
 
-The others must serve again before those come back, and the books must be exact. With SWEEP=3 or SWEEP=5, every
-fault comes to each role at each stage, with that many copies, and the outages are printed.
+The others must serve again before those come back, and the books must be exact. With SWEEP=3 or SWEEP=5,
+every fault comes to each role at each stage, with that many copies, and the outages are printed.
 """
 
 import itertools
@@ -17,6 +17,7 @@ import time
 import unittest
 from pathlib import Path
 
+TAGWARDEN = os.environ["TAGWARDEN"]
 PATIENCE = 120
 FEDERATION = f"""module = "{os.environ['MODULE']}"
 ingress.door = {{}}
@@ -25,7 +26,7 @@ federate.spare = {{ type = "Counter", count = %d }}
 subscriber.books.from = "adder.sum"
 connect = [{{ from = "door", to = "adder", apart = true }}]
 """
-# The how-manieth rename to which name. A keeper stores its standing as it stops, joins a round, and votes. The
+# Each is the nth rename to a name. A keeper stores its standing as it stops, joins a round, and votes. The
 # first also stores it before it combines.
 STAGES = {"prepared": (1, "/changing"), "stopped": (2, "/changing"), "exported": (1, "-export"),
           "joined": (2, "-standing-{}"), "combining": (1, "-part-{}"), "proposed": (1, "-proposal"),
@@ -66,12 +67,12 @@ class LostNode(unittest.TestCase):
 
     def start(self, *words, **options):
         process = self.enterContext(subprocess.Popen(
-            [os.environ["TAGWARDEN"], *words, "--cluster=cluster.toml"], cwd=self.folder, text=True, **options))
+            [TAGWARDEN, *words, "--cluster=cluster.toml"], cwd=self.folder, text=True, **options))
         self.addCleanup(process.kill)
         return process
 
     def call(self, *words):
-        return subprocess.run([os.environ["TAGWARDEN"], *words, "--cluster=cluster.toml"], cwd=self.folder,
+        return subprocess.run([TAGWARDEN, *words, "--cluster=cluster.toml"], cwd=self.folder,
                               text=True, capture_output=True, timeout=PATIENCE, check=False)
 
     def trap_of(self, node):
@@ -79,7 +80,8 @@ class LostNode(unittest.TestCase):
 
     def run_node(self, node):
         (marks := self.memory / str(node)).mkdir(exist_ok=True)
-        self.nodes[node] = self.start("node", "--data=data", f"--name=n{node}", "--no-realtime", "--quiet", env={
+        words = "node", "--data=data", f"--name=n{node}", "--no-realtime", "--quiet"
+        self.nodes[node] = self.start(*words, env={
             **os.environ, "LD_PRELOAD": os.environ["TRAP"], "TRAP_FILE": str(self.trap_of(node)),
             "RUNTIME_DIRECTORY": str(marks),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
@@ -93,7 +95,8 @@ class LostNode(unittest.TestCase):
         self.addCleanup(self.done.set)
         self.writer = self.start("publish", "door", "--session=till", "--timeout=1h", stdin=subprocess.PIPE,
                                  stdout=subprocess.DEVNULL)
-        self.reader = self.start("tail", "--durable=books", "--follow", "--timeout=1h", stdout=subprocess.PIPE)
+        self.reader = self.start("tail", "--durable=books", "--follow", "--timeout=1h",
+                                 stdout=subprocess.PIPE)
         self.writing = threading.Thread(target=self.write, daemon=True)
         self.writing.start()
         threading.Thread(target=self.take, daemon=True).start()
@@ -105,11 +108,11 @@ class LostNode(unittest.TestCase):
             self.sent += 1
 
     def take(self):
-        last = None
+        last = time.monotonic()
         for line in self.reader.stdout:
             self.read.append(json.loads(line)["value"])
-            self.longest_gap, last = max(self.longest_gap, time.monotonic() - (last or time.monotonic())), \
-                time.monotonic()
+            self.longest_gap = max(self.longest_gap, time.monotonic() - last)
+            last = time.monotonic()
 
     def await_service(self):
         wanted = self.sent + 2
@@ -131,9 +134,12 @@ class LostNode(unittest.TestCase):
         (self.folder / "next.toml").write_text(FEDERATION % self.members)
         return self.start("apply", "next.toml", "--stop", "--json", "--timeout=1min", stdout=subprocess.PIPE)
 
+    def await_pause(self, node):
+        wait_for("its pause", lambda: ") T " in Path(f"/proc/{self.nodes[node].pid}/stat").read_text())
+
     def bring_back(self, node, fault):
         if fault == "pause":
-            wait_for("its pause", lambda: ") T " in Path(f"/proc/{self.nodes[node].pid}/stat").read_text())
+            self.await_pause(node)
             return self.nodes[node].send_signal(signal.SIGCONT)
         self.assertEqual(self.nodes[node].wait(PATIENCE), -signal.SIGKILL)
         if fault == "power":
@@ -141,7 +147,7 @@ class LostNode(unittest.TestCase):
         return self.run_node(node)
 
     def fail_in_a_change(self, *faults):
-        """Each is a node, a fault and a stage. Returns whether the change was made, and the faults that came."""
+        """Each is a node, a fault and a stage. Returns whether it was made, and the faults that came."""
         for fault in faults:
             self.arm(*fault)
         others = set(self.nodes) - {node for node, _, _ in faults}
@@ -190,7 +196,7 @@ class LostNode(unittest.TestCase):
         self.assertEqual(self.read, list(range(1, self.sent + 1)))
         self.assertEqual(self.call("stop", "--timeout=1min").returncode, 0)
         for folders in "data", *(f"data/*/generation-{each}" for each in range(self.generation)):
-            verified = subprocess.run([os.environ["TAGWARDEN"], "verify", *self.folder.glob(folders)], text=True,
+            verified = subprocess.run([TAGWARDEN, "verify", *self.folder.glob(folders)], text=True,
                                       capture_output=True, check=False)
             self.assertEqual(verified.returncode, 0, verified)
 
@@ -228,6 +234,45 @@ class LostNode(unittest.TestCase):
         self.is_made_despite((0, "pause", "voted"), (3, "kill", "installed"))
         self.check_books()
 
+    def test_room_is_held_from_before_the_stop_and_given_back(self):
+        self.begin(3, 3)
+        self.arm(2, "pause", "stopped")
+        applying = self.begin_apply()
+        self.await_pause(2)
+        held = [file.stat() for file in self.folder.glob("data/n2/offered/room-*")]
+        self.assertEqual([0 < each.st_size <= each.st_blocks * 512 for each in held], [True] * 3)
+        self.bring_back(2, "pause")
+        self.assertEqual(applying.wait(PATIENCE), 0)
+        self.await_copies()
+        (self.folder / "next.toml").write_text(FEDERATION % 9)
+        self.assertEqual(self.call("apply", "next.toml", "--stop", "--dry-run", "--timeout=1min").returncode, 0)
+        wait_for("the room", lambda: not list(self.folder.glob("data/*/offered/room-*")))
+
+    def test_a_disk_from_the_middle_of_a_change_makes_no_majority_with_a_late_node(self):
+        self.begin(3, 3)
+        self.arm(2, "kill", "exported")
+        self.arm(1, "pause", "staging")
+        self.begin_apply()
+        self.await_pause(1)
+        shutil.copytree(self.folder / "data/n1", self.folder / "backup")
+        self.bring_back(1, "pause")
+        self.await_service()
+        for node in self.nodes.values():
+            node.kill()
+            node.wait()
+        shutil.rmtree(self.folder / "data/n1")
+        (self.folder / "backup").rename(self.folder / "data/n1")
+        self.run_node(2)
+        self.run_node(1)
+        wait_for("both to install it", lambda: not self.is_changing(1) and not self.is_changing(2))
+        time.sleep(4)  # Were they taken for current, they would start without n0 by now.
+        shards = json.loads(self.call("status", "--json").stdout or '{"shards": []}')["shards"]
+        self.assertEqual([shard["id"] for shard in shards if shard["leader"]], [])
+        self.run_node(0)
+        self.generation += 1
+        self.await_copies()
+        self.check_books()
+
     def sweep(self, copies):
         self.begin(copies + 1, copies)
         for node, stage, fault in itertools.product((0, 1, copies), STAGES, ("kill", "pause", "power")):
@@ -235,7 +280,8 @@ class LostNode(unittest.TestCase):
                 continue
             self.longest_gap = 0
             made, came = self.fail_in_a_change((node, fault, stage))
-            print(f"n{node} {stage} {fault}: {'made' if made else 'not made'}, a gap of {self.longest_gap:.2f} s"
+            print(f"n{node} {stage} {fault}: {'made' if made else 'not made'}",
+                  f"with a gap of {self.longest_gap:.2f} s"
                   f"{'' if came else ', but it skipped that stage'}", flush=True)
         self.check_books()
 

@@ -171,7 +171,7 @@ class Syncs(unittest.TestCase):
         self.assertNotIn("generation-0", before_verdict)
         # A keeper stores its vote once it has the proposal.
         votes = r"({0}/offered)/\S+-proposal\n.*\1/\S+-standing-\d\n.*sync\t\S+\1\n"
-        voters = [node for node in range(4) if re.search(votes.format(f"node{node}"), before_verdict, re.DOTALL)]
+        voters = [node for node in range(4) if re.search(votes.format(f"node{node}"), before_verdict, re.S)]
         self.assertGreaterEqual(len(voters), 2)
 
     def test_a_copy_starts_again_once_a_shortage_has_passed(self):

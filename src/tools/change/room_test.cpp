@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/error.hpp"
+#include "base/scratch_directory.hpp"
+
 namespace tw::change {
 namespace {
 
@@ -36,6 +39,20 @@ TEST(RoomForAChange, DependsOnEachNodesPartInIt) {
 TEST(RoomForAChange, IsAddedUpForNodesThatShareADisk) {
   EXPECT_THAT(lack_of_room({401, 1000, 1000, 429}, "1223"),
               ElementsAre(HasSubstr("1259 MiB on the disk of b, c")));
+}
+
+TEST(RoomForAChange, IsHeldWhollyOrNotAtAllAndGivenUpByStages) {
+  const ScratchDirectory folder;
+  const auto held = [&] { return measure_room(folder.path()).held_bytes / mebibyte; };
+  const RoomNeeded needed{mebibyte, 2 * mebibyte, 4 * mebibyte};
+  hold_room(folder.path(), 7, needed, 0);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_THAT([&] { hold_room(folder.path(), 8, needed, std::uint64_t{1} << 60U); },
+              testing::ThrowsMessage<Error>(HasSubstr("Make room")));
+  release_room(folder.path(), 7, RoomFor::parts);
+  EXPECT_EQ(held(), 5U);
+  release_room(folder.path(), 7);
+  EXPECT_EQ(held(), 0U);
 }
 
 }  // namespace
