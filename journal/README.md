@@ -62,6 +62,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Live settings](live-settings.md) | How do params and maxwaits change with no stop, and a tariff at one tag? |
 | [Spare members](spare-members.md) | How does a bank gain a member with no stop? |
 | [A change by the nodes themselves](apply-stop.md) | Who decides a change that takes a stop, and how do clients cross it? |
+| [A stop without a node](stop-without-a-node.md) | How do the others make a change, and start, when a node is lost in the middle of it? |
 | [New code through `apply`](applied-code.md) | How does a module reach running nodes, and go back if it does harm? |
 | [Nodes without files](nodes-without-files.md) | Where does a node get its code, if no start brings any? |
 | [Schedules](schedules.md) | Which module and params make a step, whoever leads and however late it runs? |

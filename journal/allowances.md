@@ -16,7 +16,7 @@
 | Read the log again, in spare time | Counting each batch as it is released puts a second scan on every commit's path. |
 | At most 16 portions for each reader, of which one stops counting as soon as the reader enters it | Exact subtraction must read what was acknowledged before thinning erases it. This errs low by about an eighth, which is the safe side for a cut. |
 | With no `allowance`, readers with gaps share half of the room | "All that is left" cuts only at the quota, and a trim comes a round later. Ingress would be refused meanwhile, which blinds the guards. |
-| An unstated `when_full` means `"stop"` | An error would refuse files that follow the earlier manual. `check` does not yet warn of it in a shard with deadlines, as it should. |
+| An unstated `when_full` means `"stop"`, with a warning where the subscriber's shard has deadlines and a gap is allowed | The design had an error. It would buy no safety, since `"stop"` drops nothing and is what such a file has always done. It would refuse files that follow the earlier manual in `up`, `apply` and `mend`, so also the urgent edit of a running port. About 30 files of our own tests and docs have both a subscriber and a deadline. |
 
 The find's script, with `when_full = "gap"`, wrote 8 MB/s for 36 s on a disk of 160 MiB. The brake went on deciding with no lag, and the log stayed between 8 and 20 MiB for a quota of 16.
 That quota is 2 s of its messages, and a cut is trimmed only after the next round of snapshots, which may be 2 s away. So a shard whose quota is that small still refuses ingress now and then.

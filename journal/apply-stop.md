@@ -11,7 +11,7 @@ On several hosts, new wiring took a stop, an export on each, a combine, an insta
 | `apply` fetches the exports, combines them and sends the result | Its death, or a laptop's bad line, would leave every folder frozen and the brakes on. |
 | Each node combines for itself | Every node would need every export, and nothing would settle a refusal on one of them. |
 | Decide in a shard's log | The logs are closed, and are what is being replaced. |
-| One node combines, and its verdict on disk decides | Taken. It is a two-phase commit, so the others wait while that node is down. |
+| One node combines, and its verdict on disk decides | Taken. It is a two-phase commit, so the others wait while that node is down. [A majority decides now](stop-without-a-node.md). |
 
 `apply` only prepares each node and stops the federation. A prepared node that is told to exit starts a process that serves files and nothing else. That uses `change`'s export, combine and install, each of which may be repeated after a crash.
 Preparation lapses after 15 s, so that a later, ordinary stop does not make the change. A node that withdraws offers an empty export, and the one that combines a refusal. One that ends while it combines refuses at its next start, since a migration may be what killed it.

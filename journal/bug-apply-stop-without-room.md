@@ -13,6 +13,8 @@
 | A file that holds the room from before the stop | It would keep other programs from taking the room in the few seconds between the export and the install, which this check does not. But the size is known only at the stop, and the file must be given up before it is used. |
 | Let the new generation start without one node | It is the real cure for this and for a node that dies during the change, and is not built. The verdict must first be on a majority of disks, another node must be able to finish it, and a new log's first start must not need every copy. |
 
+Both were [built later](stop-without-a-node.md).
+
 Sizes are taken before compression, so a backlog that packs well may be refused needlessly.
 
 **Tests.** `RoomForAChange.*` has the sums.

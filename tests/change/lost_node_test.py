@@ -245,7 +245,8 @@ class LostNode(unittest.TestCase):
         self.assertEqual(applying.wait(PATIENCE), 0)
         self.await_copies()
         (self.folder / "next.toml").write_text(FEDERATION % 9)
-        self.assertEqual(self.call("apply", "next.toml", "--stop", "--dry-run", "--timeout=1min").returncode, 0)
+        tried = self.call("apply", "next.toml", "--stop", "--dry-run", "--timeout=1min")
+        self.assertEqual(tried.returncode, 0, tried)
         wait_for("the room", lambda: not list(self.folder.glob("data/*/offered/room-*")))
 
     def test_a_disk_from_the_middle_of_a_change_makes_no_majority_with_a_late_node(self):
