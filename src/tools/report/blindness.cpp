@@ -74,7 +74,8 @@ std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpa
   std::vector<std::pair<FederateId, SharedSpans>> fed_back;
   for (const FederateId id : order) {
     for (const audit::Source& source : graph.sources(id)) {
-      if (source.delay.after <= reach && closes_loop(id, source)) fed_back.emplace_back(id, carry(id, source, blind[source.sender]));
+      if (source.delay.after <= reach && closes_loop(id, source))
+        fed_back.emplace_back(id, carry(id, source, blind[source.sender]));
     }
   }
   for (const auto& [id, spans] : fed_back) absorb(blind[id], spans);
@@ -151,11 +152,13 @@ std::vector<SharedSpans> blindness_with(const audit::Graph& graph, const std::ve
   std::vector<SharedSpans> blind = spread_timeouts(graph, own, reach);
   add_missed(graph, tallies, own);
   std::vector<SharedSpans> behind = share(std::move(own));
-  behind = spread(
-      graph, std::move(behind), reach, [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
-        if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
-        return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
-      });
+  behind =
+      spread(graph, std::move(behind), reach,
+             [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
+               if (senders->empty() || !is_held(graph, id, source))
+                 return delayed(senders, source.delay.after);
+               return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
+             });
   for (FederateId id = 0; id < graph.size(); ++id) absorb(blind[id], behind[id]);
   return blind;
 }
@@ -217,7 +220,8 @@ Trail messages_that_matter(const std::vector<Time>& sent, const Spans& blind,
 
 }  // namespace
 
-std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out, Duration reach) {
+std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out,
+                                         Duration reach) {
   std::vector<SharedSpans> own = share(std::move(timed_out));
   return spread(graph, std::move(own), reach,
                 [](FederateId /*receiver*/, const audit::Source& source, const SharedSpans& blind) {
@@ -225,7 +229,8 @@ std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<
                 });
 }
 
-std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies, Duration reach) {
+std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies,
+                                        Duration reach) {
   return blindness_with(graph, tallies, std::vector<Spans>(graph.size()), reach);
 }
 

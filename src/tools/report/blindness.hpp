@@ -16,7 +16,8 @@ using SharedSpans = std::shared_ptr<Spans>;
 ///
 /// A path goes round a loop once at most. Otherwise one timeout would spoil every later tag for good.
 /// It takes no connection whose delay is over `reach`.
-std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out, Duration reach = forever);
+std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out,
+                                         Duration reach = forever);
 
 /// A message that is missed, or that comes of a blind step, blinds its receiver for no longer than this.
 inline constexpr Duration longest_hold = std::chrono::seconds{1};
@@ -26,7 +27,8 @@ inline constexpr Duration blind_memory = 5 * longest_hold;
 /// The tags at which each federate's work was not informed. They are those of `spread_timeouts`, and those at
 /// which the newest message on one of its inputs was tardy, or came of a step that was not informed. A
 /// message that falls on a tick of its receiver counts for that tick alone.
-std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies, Duration reach = forever);
+std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies,
+                                        Duration reach = forever);
 
 /// Drops the tags of steps and messages that can change no figure, whatever happened in other shards. Each
 /// tally is either of a shard's whole history, or empty.

@@ -61,7 +61,8 @@ class Unaffected {
 class BlindnessByReach {
  public:
   /// Both outlive this.
-  BlindnessByReach(const audit::Graph& graph, const std::vector<Tally>& tallies) : graph_(graph), tallies_(tallies) {
+  BlindnessByReach(const audit::Graph& graph, const std::vector<Tally>& tallies)
+      : graph_(graph), tallies_(tallies) {
     for (FederateId id = 0; id < graph.size(); ++id) {
       for (const audit::Source& source : graph.sources(id)) by_delay_.try_emplace(source.delay.after);
     }
@@ -105,7 +106,8 @@ class BudgetFigures::Figures {
   }
 
   void add(std::size_t member, const auto& within_at, const auto& end_of_tenure, const OwedWork& work,
-           const Spans& blind_spans, const Spans& directly_blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
+           const Spans& blind_spans, const Spans& directly_blind_spans, const Spans& bystander_spans,
+           const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker directly_blind{directly_blind_spans};
     SpanWalker bystander{bystander_spans};
@@ -221,8 +223,8 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
       const Tally& tally = tallies[plan_.placements[id].shard];
       const auto within_at = [&](Time tag) { return tally.within(plan_, budget, tag); };
       const auto end_of_tenure = [&](Time tag) { return tally.end_of_tenure(id, tag); };
-      figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], *directly_blind[id], bystanders.spans(id),
-                           unaffected.spans(id));
+      figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], *directly_blind[id],
+                           bystanders.spans(id), unaffected.spans(id));
       const auto [shard, place] = plan_.placements[id];
       if (const FederateSpec& spec = plan_.shards[shard].federates[place]; spec.seat)
         figures_[budget].list_uninformed(spec.name, lags.of(id), *blind[id]);

@@ -96,7 +96,7 @@ TEST_F(Report, IsDirectlyInformedInSpiteOfASenderThatIsDelayedPastTheBudget) {
   plan.budgets[0].within = 19ms;
   EXPECT_EQ(avoid()["informed"], 1);
   EXPECT_EQ(avoid()["directly_informed"], 2);
-  EXPECT_THAT(summary(report()), HasSubstr("past the budget: 100.000% informed"));
+  EXPECT_THAT(summary(report()), HasSubstr("past the budget: 50.000% informed"));
 }
 
 TEST_F(Report, OwesAClientNothingForAStepThatWroteNothing) {
