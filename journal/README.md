@@ -14,6 +14,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Skew](skew.md) | How are clocks' offsets measured, and used? |
 | [Placement](placement.md) | Which federates go on which node? |
 | [Fewer leaders](fewer-leaders.md) | How many nodes should lead a shard? |
+| [Packages built with a profile](profile.md) | What does profile-guided optimisation gain, and which builds should pay for it? |
 | [Short paths](short-paths.md) | How few commits can a budget's path have? |
 
 | Saving and recovering | The question |
