@@ -30,7 +30,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Vacant places](vacancy.md) | How can a second node restart while one is dead, if any disk may be old? |
 | [The boot mark](boot-mark.md) | How does a copy that has crashed show that its disk is current? |
 | [Members in the log](members-in-the-log.md) | What must joint consensus do about old and empty disks? |
-| [Five copies](five-copies.md) | What do five fixed copies take, and why are they not in yet? |
+| [Five copies](five-copies.md) | What does a shard of five take, and what does it cost? |
+| [Moving five copies](moving-five.md) | How do five copies move with no members in the log? |
 | [Moving copies](moving.md) | Where does a lost node's copy go, and how is it found there? |
 | [The list of nodes](node-list.md) | How is a node added or retired without a new plan? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |

@@ -1,8 +1,8 @@
-# Five copies that do not move
+# Five copies
 
 **The problem.** With three copies, two failures at once stop a shard, and a power cut that one node does not survive takes an operator. The full cure is [members in the log](members-in-the-log.md). But most of its gain needs no change of members: five fixed copies, two to a rack, outlast any two nodes or any one rack.
 
-**The state.** That is built and passes its tests, in the commits from "Run a shard on five copies" to "Let the restarted node join before a third is killed". It is **not in the product**. It widens `Places`, which nearly every file includes, and there was no processor time left to build and test the whole tree with it.
+They were first built fixed, and now [move](moving-five.md), which also changed the rules below for empty disks and for what an acknowledgement carries.
 
 ## What it does
 
@@ -14,8 +14,6 @@
 | Witnesses | For a peer that is away, a copy keeps the starts that two disks know. A vouch needs two witnesses. |
 | Storage | The ballot's and the export's arrays have five elements from format 6 on. A shard of five keeps 60 starts of each copy, where three keep 128, so the state file's slot stays 4 KiB. |
 | Planning | The three usual homes, and two more with at most two in a rack. Four copies are refused. |
-
-Such a shard has no vacancies and no moves, as one of two has none. A dead node is replaced under its own name, and none can be retired without a stop.
 
 ## What failed
 
@@ -33,12 +31,3 @@ The same runs found that a copy which had been vouched for at its very first sta
 | Five faults planted in the C++ of the quorums | Each fails a scripted test. |
 | The reference port at a quarter of its size on five nodes, one run each, on a host with a load of 200 | 3.43 cores with three copies and 4.76 with five, which is 1.39 times. Both were 100% on time, with a p99.9 of 12 and 22 ms. |
 | The same with five copies, and two nodes killed at once for 3 s of 7 | 97.7% on time, and `--verify` passed. The outage was not timed on a quiet host. |
-
-Not run: the planner's and the storage's own tests, the rest of the suite, clang-tidy, the sanitizers, and the field port.
-
-## To land it
-
-1. Rebase, and set the two `[3]` lines of format 6's layouts to `[5]` again. Format 6 must not be released first, or this needs a format of its own.
-2. Run the whole suite, and some tens of thousands of the simulator's seeds from 500,000,000 on.
-3. Time a takeover with two seconders, and the loss of a rack, on a quiet host.
-4. Have `check` report each rack's loss with five copies.

@@ -1,6 +1,6 @@
 # Members in the log
 
-**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product has its restart rule and its rosters, for [five copies that never change](five-copies.md), and no changes of members yet.
+**The problem.** Places and vacancies let a shard of three replace a copy, but their rules count to three, a copy that changes hands leaves the shard on two disks, and no shard can grow. The design that is to replace them is joint consensus, with a restart rule for disks that may be old or empty. `tests/spin/members.pml` is its model. The product has its restart rule and its rosters, for [five copies](five-copies.md), which [move by places](moving-five.md). Joint consensus is not built. What it would still add is a move of three copies that outlasts a crash, and a change from three to five with no stop.
 
 ## What the model changed
 
@@ -9,7 +9,7 @@
 | A start has its claim stored, and then asks a second time for its target. | We planted one round as a fault, and it held. Once every acknowledgement carries the claims that its sender knows, a peer that has answered cannot help a forgotten acknowledgement to a commit. Without those it fails at once, with three copies too. | One round is enough. |
 | A start goes by the members of the best log among the answers. | The proof works for any log that is as good as every answer, and the model holds with the copy's own, after it has caught up. Going by what its disk had at the start fails. | The rule needs no members in an answer. They are still needed to find whom to ask. |
 | A start reads R = min(N, N - W + 2) disks of each set. | Its own disk matters only if it is the old one, and then it is no evidence. | It hears enough *others* to meet every majority. A learner therefore needs only two of three. |
-| Each further empty disk raises R by one. | We first read that as "empty disks do not count", which holds if disks are old or empty, but never both. A model that attacked ours allowed one of each: the empty copy joins on the old one's answer, and then the old one on that. | An empty copy needs one answer more, unless the set has no more to give. |
+| Each further empty disk raises R by one. | We first read that as "empty disks do not count", which holds if disks are old or empty, but never both. A model that attacked ours allowed one of each: the empty copy joins on the old one's answer, and then the old one on that. | An empty copy needs one answer more, unless the set has no more to give, or the usual number have joined. |
 | Nothing of a removed copy's name. | If it deletes its log and is later given a copy under the same name, it and one backup revive the old members. | A copy that is added gets a name that was never used. |
 
 We expected two replaced hosts that run on, with the leader that missed both claims, to make a majority of five. They cannot, since the second of them stored the first one's claim, and its acknowledgements carry that.
@@ -18,7 +18,7 @@ Three early violations were the model's own: an earlier process that forgot its 
 
 ## What is checked
 
-All of five copies with every fault did not finish, so there are nine shapes, each with few candidacies and a chosen loser. They hold in 0.05 to 2.8 million states each, and 45 s of one core in all. Each of 14 planted faults is caught.
+All of five copies with every fault did not finish, so there are ten shapes, each with few candidacies and a chosen loser. They hold in 0.05 to 2.8 million states each, and about a minute of one core in all. Each of 17 planted faults is caught.
 A model that attacked ours planted seven more. One showed that no shape had two elections during a change, and that shape is now here. One survives: beginning the next change before the final entry is committed, which may be safe.
 
 | Shape | States |
@@ -26,6 +26,7 @@ A model that attacked ours planted seven more. One showed that no shape had two 
 | Five copies, an election and a lost disk | 0.28 M |
 | Five, a leader that loses unsynced entries, and a replaced host that runs on | 0.05 M |
 | Five, one old and one empty disk, and their hosts | 2.3 M |
+| Five, a former holder's disk beside an old one | 2.6 M |
 | Three, two elections and every fault | 1.6 M |
 | Two leaders that remove different copies | 1.6 M |
 | A removal and then an addition | 0.5 M |

@@ -78,6 +78,29 @@ class EditedNodes : public BooksTest {
   }
 };
 
+TEST_F(EditedNodes, FiveCopiesLeaveALiveNodeAndADeadOne) {
+  copies_ = 5;
+  begin(5);
+  charge(*connect_by_file().publisher(), 1, 3);
+  edit({5, 6}, {0});
+  for (const NodeId node : {5, 6}) start_host(node);
+  apply();
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
+  await_health();
+  kill_node(1);
+  edit({}, {1});
+  apply();
+  await_health();
+  for (const NodeId node : {2, 3}) kill_node(node);
+  Client client = connect_by_file();
+  charge(*client.publisher(), 4, 6);
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 6);
+  for (const NodeId node : {2, 3}) start_host(node);
+  await_health();
+  stop({2, 3, 4, 5, 6});
+  EXPECT_EQ(start({"verify", "tagwarden-data"}).exit_code(), 0);
+}
+
 TEST_F(EditedNodes, EveryMachineIsReplacedUnderARunningClient) {
   begin(3, true);
   const fs::path identity = folder_ / "keys/operator-admin.pem";

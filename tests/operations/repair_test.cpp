@@ -37,7 +37,7 @@ class LostNode : public BooksTest {
 
   void lose(NodeId node) {
     kill_node(node);
-    await("three copies again", [&] {
+    await("every copy again", [&] {
       return shard_status().value("copies_current", false) && std::ranges::count(holders(), node) == 0;
     });
   }
@@ -65,6 +65,19 @@ TEST_F(LostNode, ASecondRestartsAndTheFirstReturns) {
   kill_node(0);
   charge(*connect().publisher(), 7, 9);
   expect_books(9);
+}
+
+TEST_F(LostNode, FiveCopiesReplaceTwoThatDieAtOnceAndThenOutlastTwoMore) {
+  copies_ = 5;
+  launch(7, one_ledger);
+  const std::vector<NodeId> planned = holders();
+  charge(*connect().publisher(), 1, 3);
+  kill_node(planned[0]);
+  lose(planned[1]);
+  kill_node(planned[2]);
+  kill_node(planned[3]);
+  charge(*connect().publisher(), 4, 6);
+  expect_books(6);
 }
 
 TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {

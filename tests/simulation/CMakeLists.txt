@@ -34,8 +34,13 @@ math(EXPR last_fleet "5000000 + ${seeds} / 3")
 add_test(NAME simulation.fleet COMMAND tagwarden-sim --seeds 5000000..${last_fleet} --jobs ${cores})
 math(EXPR last_of_five "500000000 + ${seeds} / 6")
 add_test(NAME simulation.five_copies COMMAND tagwarden-sim --seeds 500000000..${last_of_five} --jobs ${cores} ${patiently})
+math(EXPR last_lost_of_five "1500000000 + ${seeds} / 40")
+add_test(NAME simulation.five_lose_nodes COMMAND tagwarden-sim --seeds 1500000000..${last_lost_of_five} --jobs ${cores})
+math(EXPR last_edited_of_five "2500000000 + ${seeds} / 40")
+add_test(NAME simulation.five_change_nodes COMMAND tagwarden-sim --seeds 2500000000..${last_edited_of_five} --jobs ${cores})
 set_tests_properties(simulation.seeds simulation.cramped simulation.allowances simulation.fleet simulation.lost_nodes
-                     simulation.node_edits simulation.five_copies PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+                     simulation.node_edits simulation.five_copies simulation.five_lose_nodes simulation.five_change_nodes
+                     PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 # Its disks give a busy log in small pieces, and a copy must move all the same.
 add_test(NAME simulation.move_of_busy_log COMMAND tagwarden-sim --seeds 2007700050 --jobs 1)
 # A reader that is owed little pins idle entries, and must be cut for those too.

@@ -113,30 +113,34 @@ class MovingRun {
     host(node).resume();
   }
 
-  /// Until then, a second restart waits for the lost node.
+  /// Until then, a second restart waits for the lost node, unless there are five copies.
   bool has_lost_its_places(NodeId node) {
     return std::ranges::all_of(world_.shards(), [&](const ShardSpec& shard) {
-      if (needs_a_lost_node(shard) || if_whole(shard)) return true;
+      if (needs_a_lost_node(shard) || shard.copies.size() == 5 || if_whole(shard)) return true;
       const std::optional<NodeId> leader = world_.cluster.leader_of(shard.id);
       const auto status = leader && leader != node ? status_of(world_, shard.id, *leader) : std::nullopt;
       return status && status->vacant == node;
     });
   }
 
-  bool lose(NodeId node) {
-    maybe_apply();
+  void silence(NodeId node) {
     world_.say("node {} is lost", node);
     world_.count("faults: lost nodes");
     lost_.insert(node);
     // One that is only frozen thaws at the end, with all that it believed.
     world_.dice.one_in(3) ? host(node).pause() : world_.cluster.lose_power(node);
+  }
+
+  bool lose(NodeId node) {
+    maybe_apply();
+    silence(node);
     world_.cluster.run_for(600ms);
     if (!await("not every place was vacated", [&] { return has_lost_its_places(node); })) return false;
     for (std::uint32_t left = world_.dice.below(4); left > 0; --left) {
       world_.cluster.run_for(world_.cluster.timeline.between(0ms, 1000ms));
       world_.dice.one_in(3) ? pause(any_live_node()) : restart(any_live_node());
     }
-    return await("not every shard had three copies again", [&] { return are_all_whole(); });
+    return await("not every shard had all its copies again", [&] { return are_all_whole(); });
   }
 
   /// The survivors must find each other with nothing in memory, and one of them with nothing on its disk.

@@ -42,9 +42,10 @@ class NodeEdits final : public MovingRun {
       const auto status = leader ? status_of(world_, shard.id, *leader) : std::nullopt;
       if (!status || !status->serving) continue;
       const std::vector<NodeId>& nodes = status->holders;
-      for (std::size_t copy = 0; copy < nodes.size() && nodes.size() > 1; ++copy) {
-        if (!all_nodes().may_share_a_shard(nodes[copy], nodes[(copy + 1) % nodes.size()]))
-          world_.outcome.fail("racks", "two copies of shard {} share a rack", shard.id);
+      for (const NodeId node : nodes) {
+        const auto is_beside_it = [&](NodeId other) { return !all_nodes().may_share_a_shard(node, other); };
+        if (std::ranges::count_if(nodes, is_beside_it) > (nodes.size() == 5 ? 2 : 1))
+          world_.outcome.fail("racks", "too many copies of shard {} share a rack", shard.id);
       }
       if (!world_.dice.one_in(8)) holders[shard.id] = nodes;
     }
@@ -78,17 +79,14 @@ class NodeEdits final : public MovingRun {
     }
     if (!retired.empty() && world_.dice.one_in(3) && !lose_before_retiring(retired.front())) return false;
     const apply::NodeEdit edit = draft(filed);
-    const bool can_move = world_.shards()[world_.cluster.decider()].copies.size() == 3;
+    const bool can_move = world_.shards()[world_.cluster.decider()].copies.size() >= 3;
     if (can_move && !edit.obstacles().empty()) world_.outcome.fail("edit", "{}", edit.obstacles().front());
     return edit.differences().empty() || !edit.obstacles().empty() || decide(edit);
   }
 
   bool lose_before_retiring(NodeId node) {
     if (!settle()) return false;
-    world_.say("node {} is lost", node);
-    world_.count("faults: lost nodes");
-    lost_.insert(node);
-    world_.dice.one_in(3) ? host(node).pause() : world_.cluster.lose_power(node);
+    silence(node);
     world_.cluster.run_for(world_.dice.pick({600ms, 2500ms}));
     return await("not every place was vacated", [&] { return has_lost_its_places(node); });
   }

@@ -85,15 +85,15 @@ void pass_some_off_as_python(Scenario& scenario) {
 Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};
   const bool has_spares = seed >= first_seed_with_spares;
-  const bool five = seed >= first_five_copy_seed && !has_spares;
-  const bool fleet = five ? seed % 4 == 0 : seed >= first_fleet_seed && !has_spares;
-  const bool cramped = five    ? seed % 31 == 0
-                       : fleet ? seed % 8 == 0
-                               : seed >= first_cramped_seed && !has_spares;
+  const bool five = seed % first_seed_with_spares >= first_five_copy_seed;
+  const bool fleet = !has_spares && (five ? seed % 4 == 0 : seed >= first_fleet_seed);
+  const bool cramped = !has_spares && (five    ? seed % 31 == 0
+                                       : fleet ? seed % 8 == 0
+                                               : seed >= first_cramped_seed);
   const bool all_bulk = cramped && !dice.one_in(3);
   auto [federation, catalog] = random_federation::generate(
       seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4) && !all_bulk});
-  const std::uint32_t nodes = has_spares ? 4 + dice.below(5)
+  const std::uint32_t nodes = has_spares ? (five ? 6 : 4) + dice.below(5)
                               : five     ? dice.pick({5U, 5U, 6U})
                                          : dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
   if (fleet) add_fleet(federation, dice);
@@ -116,9 +116,9 @@ Scenario make_scenario(std::uint64_t seed) {
   if (seed % 5 == 2 && nodes >= 3 && std::ranges::none_of(federation.federates, is_pinned_last))
     named.back().leads = false;
   const Cluster cluster{.nodes = std::move(named),
-                        .copies = has_spares ? 3
-                                  : five     ? 5
-                                             : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
+                        .copies = five         ? 5
+                                  : has_spares ? 3
+                                               : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
   if (!planned.plan) {
     federation.apart.clear();  // Pins can contradict them.

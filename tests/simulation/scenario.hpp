@@ -27,7 +27,7 @@ inline constexpr std::uint64_t first_fleet_seed = 5'000'000;        // One in ei
 inline constexpr std::uint64_t first_five_copy_seed = 500'000'000;  // One in four of those has a fleet.
 /// From here on, seeds are not cramped, and have nodes to spare, which they lose.
 inline constexpr std::uint64_t first_seed_with_spares = 1'000'000'000;
-/// From here on, nodes are added and retired.
+/// From here on, nodes are added and retired. In both billions, the second half has five copies.
 inline constexpr std::uint64_t first_seed_with_node_edits = 2'000'000'000;
 
 Scenario make_scenario(std::uint64_t seed);

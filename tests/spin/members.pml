@@ -1,6 +1,6 @@
 /*
- * Members in the log: joint consensus with old and empty disks, for up to five copies. The product has rules 2 and 3,
- * for five copies that never change. The rest is to replace places and vacancies (journal/members-in-the-log.md).
+ * Members in the log: joint consensus with old and empty disks, for up to five copies. The product has rules 2, 3 and 5,
+ * for five places whose holders change. The rest is not built (journal/members-in-the-log.md).
  *
  * The rules:
  *   1. Members take effect as they are appended. A change is a joint entry and then a final one, and each is appended
@@ -9,9 +9,12 @@
  *      its own log is as good as every answer, and the answers meet every majority of each set that its log names.
  *      Its own disk is no answer, and nor is one that was empty and has not joined. A copy whose own disk was empty
  *      needs one answer more from each set, since one may be from an old disk, unless the set has no more to give.
+ *      It needs none if the usual number have joined.
  *   3. Every acknowledgement, vote and answer carries the claims that its sender knows. Whoever learns of a claim voids
  *      what that copy said before, and hears its earlier process no more.
  *   4. A copy that is added has a name that was never used.
+ *   5. A place's new holder is an empty disk, and its claim says so. A disk from before that claim counts as empty too, for
+ *      any copy that knows of the claim, or has an answer that does.
  *
  * Copy 0 leads term 1 at first. FIRST, SECOND and THIRD are sets of copies, as bits. The members go from FIRST to either
  * of the others, and from SECOND to THIRD. A copy outside FIRST is a learner with nothing yet.
@@ -21,7 +24,8 @@
  * has forgotten every later term, vote and claim. Either one disk is old, or any number are empty. With MIXED, one may be old
  * and another empty, which takes five members. With RIVALS, the
  * process that had a lost disk runs on elsewhere, and acknowledges and votes. A crash that keeps the disk skips
- * rule 2, which could only hold it back. Backups that have run elsewhere are left to witness.pml.
+ * rule 2, which could only hold it back. With FORMER, copy 1 is a new holder that has joined, and one copy missed its claim.
+ * The former holder may take the place back, beside an old disk. Backups that have run elsewhere are left to witness.pml.
  *
  * Progress is not checked. It asserts that a term has one leader, that a committed entry never changes, that every later leader has it, and
  * that it is still on the majorities that committed it whenever no disk is old or empty.
@@ -40,6 +44,9 @@
  *   BARE_ACKS        send no claims with an acknowledgement
  *   BARE_VOTES       ...or with a vote
  *   BARE_ANSWERS     ...or with an answer
+ *   STALE_ANSWERS    keep the answer of a copy that has started again since
+ *   FORMER_ANSWERS   count the answer of a former holder's disk
+ *   FORMER_ASKS      let that disk do with as few answers as any other
  *   REUSED_NAME      let a copy that was removed delete its log, and start again under its name
  */
 
@@ -118,9 +125,13 @@ typedef Copy {
   byte synced;
   byte claims;  /* A bit for each lost disk whose new start it knows of. */
   bool is_empty;
+  bool is_former;
+  bool knows_new_holder;
 
   byte acked[ENTRIES + 1];  /* Who has each entry, in this copy's term as leader. At 0, who has voted for it. */
   byte answered;
+  byte former_answers;
+  byte joined_answers;  /* Only for a disk that is empty or a former holder's. */
   byte target;
 #ifdef FIRST_MEMBERS
   byte first_members;
@@ -131,6 +142,7 @@ Copy copy[COPIES];
 byte candidacies, crashes, fetches, losses;
 byte loser[LOSSES + 1];  /* By the number of the loss. */
 byte loser_term[LOSSES + 1], loser_end[LOSSES + 1], loser_claims[LOSSES + 1];  /* Of the process that had the disk. */
+bool has_returned;
 byte forgetful;          /* Those whose disks were lost, until they join. */
 
 /* What has happened, for the assertions and for what a leader may know to be committed. */
@@ -156,7 +168,8 @@ hidden byte k, c, at, m, some;
 #define may_lose (losses < LOSSES && has(LOSERS, self))
 #endif
 
-#define other_losers (forgetful & ~bit_of(self))
+#define former_ones (copy[1].is_former << 1)
+#define other_losers (forgetful & ~bit_of(self) & ~former_ones)
 #ifdef MIXED
 #define may_be_old ((other_losers & ~empty_ones) == 0)
 #define may_be_empty true
@@ -177,13 +190,24 @@ hidden byte k, c, at, m, some;
 #endif
 #define empty_ones (copy[0].is_empty | copy[1].is_empty << 1 | copy[2].is_empty << 2 | \
                     (COPIES > 3 && copy[3 % COPIES].is_empty) << 3 | (COPIES > 4 && copy[4 % COPIES].is_empty) << 4)
-#define has_spare_in(set) (2 * (size(set & ~me.answered) + 1) <= size(set) || (set & ~me.answered & ~empty_ones) == 0)
+#ifdef FORMER_ANSWERS
+#define answers me.answered
+#else
+#define answers (me.answered & ~(me.knows_new_holder -> me.former_answers : 0))
+#endif
+#ifdef FORMER_ASKS
+#define is_as_empty me.is_empty
+#else
+#define is_as_empty (me.is_empty || me.is_former && me.knows_new_holder)
+#endif
+#define has_spare_in(set) (2 * (size(set & ~answers) + 1) <= size(set) || (set & ~me.answered & ~empty_ones & ~former_ones) == 0)
 #ifdef NO_SPARE
 #define has_spare true
 #else
 #define has_spare (has_spare_in(old_set(members_to_ask)) && has_spare_in(new_set(members_to_ask)))
 #endif
-#define has_heard_enough (are_enough(me.answered, members_to_ask) && (!me.is_empty || has_spare))
+#define has_heard_enough \
+  (are_enough(answers, members_to_ask) && (!is_as_empty || has_spare || are_enough(me.joined_answers, members_to_ask)))
 #ifdef EMPTY_ANSWER
 #define can_answer(c) true
 #else
@@ -212,6 +236,10 @@ inline learn(learner, news) {
     if
     :: has(news & ~copy[learner].claims, c) ->
       for (k : 0 .. ENTRIES) { copy[learner].acked[k] = copy[learner].acked[k] & ~bit_of(loser[c]) }
+#ifndef STALE_ANSWERS
+      copy[learner].answered = copy[learner].answered & ~bit_of(loser[c]);
+      copy[learner].joined_answers = copy[learner].joined_answers & ~bit_of(loser[c])
+#endif
     :: else
     fi
   }
@@ -247,6 +275,8 @@ inline append(members) {
 inline start_over() {
   me.role = recovering;
   me.answered = 0;
+  me.joined_answers = 0;
+  me.former_answers = 0;
   me.target = 0
 }
 
@@ -262,6 +292,7 @@ inline come_back_with(source, kept) {
   forget_role();
   me.term = term_of(me.log[me.last]);
   me.voted = false;
+  me.knows_new_holder = false;
   me.claims = bit_of(losses) | (losses > 0 && loser[0] == self);  /* A later start outranks an earlier one. */
 #ifdef FIRST_MEMBERS
   me.first_members = my_members;
@@ -335,6 +366,9 @@ inline talk_to(peer) {
       learn(self, copy[peer].claims);
 #endif
       me.answered = me.answered | bit_of(peer);
+      me.joined_answers = me.joined_answers | ((me.is_empty || me.is_former) && has_joined(peer)) << peer;
+      me.former_answers = me.former_answers & ~bit_of(peer) | former_ones & bit_of(peer);
+      me.knows_new_holder = me.knows_new_holder || copy[peer].knows_new_holder;
       me.target = (end_of(peer) > me.target -> end_of(peer) : me.target)
     }
   :: put_back(peer, 1)
@@ -426,6 +460,15 @@ end:
       me.is_empty = true;
       forgetful = forgetful | bit_of(self)
     }
+#ifdef FORMER
+  :: d_step {  /* The former holder takes its place back. */
+      self == 1 && me.knows_new_holder && !has_returned && losses < LOSSES ->
+      has_returned = true;
+      come_back_with(self, 0);
+      me.is_former = true;
+      forgetful = forgetful | bit_of(self)
+    }
+#endif
 #ifdef REUSED_NAME
   :: d_step {
       losses == 0 && self == 1 && members_of(committed[last_committed]) == AT_SECOND && !has(SECOND, self) ->
@@ -438,6 +481,7 @@ end:
       start_over();
       me.role = follower;
       me.is_empty = false;
+      me.is_former = false;
 #ifndef SECOND_VOTE
       me.voted = true;
 #endif
@@ -458,6 +502,14 @@ init {
   byte each;
   atomic {
     copy[0].role = leader;
+#ifdef FORMER
+    for (each : 0 .. COPIES - 1) { copy[each].knows_new_holder = true }
+    if
+    :: copy[0].knows_new_holder = false
+    :: copy[2].knows_new_holder = false
+    :: copy[3].knows_new_holder = false
+    fi;
+#endif
     for (each : 0 .. COPIES - 1) { run run_copy(each) }
     each = 0
   }

@@ -16,7 +16,7 @@ struct Place {
   enum class Stage : std::uint8_t {
     open,
     closing,  // The process that has `start` is shut out.
-    vacant,   // ...by both other copies, and they have all that is committed.
+    vacant,   // ...by a majority of the copies, which have all that is committed.
   };
 
   std::uint64_t start = 0;
@@ -26,7 +26,7 @@ struct Place {
 };
 
 inline constexpr std::uint32_t max_copies = 5;
-/// Only in a shard of that many does a place become vacant, or get another holder.
+/// Only in a shard of that many or more does a place become vacant, or get another holder.
 inline constexpr std::uint32_t movable_copies = 3;
 
 using Places = std::array<Place, max_copies>;

@@ -16,7 +16,7 @@ constexpr std::ptrdiff_t most_in_a_rack = 2;
 
 std::vector<NodeId> spares_of(const Cluster& cluster, std::span<const NodeId> homes) {
   std::vector<NodeId> spares;
-  if (homes.size() != movable_copies) return spares;
+  if (homes.size() < movable_copies) return spares;
   for (std::size_t step = 1; step < cluster.nodes.size() && spares.size() < most_spares; ++step) {
     const auto node = static_cast<NodeId>((homes.front() + step) % cluster.nodes.size());
     const auto is_beside_it = [&](NodeId spare) { return !cluster.may_share_a_shard(node, spare); };
@@ -25,6 +25,12 @@ std::vector<NodeId> spares_of(const Cluster& cluster, std::span<const NodeId> ho
       spares.push_back(node);
   }
   return spares;
+}
+
+bool fits_beside(const Cluster& cluster, NodeId node, std::span<const NodeId> others) {
+  const auto is_beside_it = [&](NodeId other) { return !cluster.may_share_a_shard(node, other); };
+  return std::ranges::count(others, node) == 0 &&
+         std::ranges::count_if(others, is_beside_it) < std::ssize(others) / 2;
 }
 
 bool has_room_for_five(const Cluster& cluster) {
@@ -71,7 +77,7 @@ std::vector<WorkerAddress> Sites::all() const {
 NodeMap::NodeMap(Cluster all, NodeList list) : all_(std::move(all)), planned_(all_), list_(std::move(list)) {
   const auto is_unknown = [this](NodeId node) { return node >= all_.nodes.size(); };
   for (const ShardHomes& shard : list_.shards) {
-    if (shard.homes.size() != movable_copies || std::ranges::any_of(shard.all(), is_unknown))
+    if (shard.homes.size() < movable_copies || std::ranges::any_of(shard.all(), is_unknown))
       throw Error("the list of nodes puts shard {} on no known node", shard.shard);
   }
   planned_.nodes.resize(all_.nodes.size() - list_.added.size());

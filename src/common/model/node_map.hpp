@@ -11,7 +11,7 @@
 
 namespace tw {
 
-/// The nodes that may stand in for those homes. None unless there are three.
+/// The nodes that may stand in for those homes. None if there are fewer than three.
 std::vector<NodeId> spares_of(const Cluster& cluster, std::span<const NodeId> homes);
 
 /// A shard's ShardHomes, with the worker that it has on each node.
@@ -60,6 +60,9 @@ inline WorkerAddress holder_of(std::span<const WorkerAddress> planned, const Pla
                                std::size_t copy) {
   return places.at(copy).holder.value_or(planned[copy]);
 }
+
+/// Whether `node` may have a shard's copy beside all its `others`. No rack may have half of them.
+bool fits_beside(const Cluster& cluster, NodeId node, std::span<const NodeId> others);
 
 /// A rack may have two of five copies, since a shard goes on without any two.
 bool has_room_for_five(const Cluster& cluster);

@@ -133,7 +133,7 @@ TEST_F(BootMarks, KeepADoubtAboutALostWrite) {
 TEST_F(BootMarks, LeaveTheCopyOfAVacantPlaceItsHalfSecond) {
   found();
   kill(2);
-  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy.has_value(); }));
+  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy().has_value(); }));
   crash_and_start(0);
   crash_and_start(1);
   EXPECT_FALSE(commits_within(450ms));

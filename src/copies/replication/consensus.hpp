@@ -48,8 +48,8 @@ struct Settings {
   /// Called from `Consensus::poll`. It is a leader's last chance to propose, unless the handover fails.
   /// One that gives up for lack of followers gets it too.
   std::function<void()> before_handover = [] {};
-  /// Of silence, before a leader gives up a copy's place. That copy then needs both others to come back, so
-  /// this is longer than a pause or a cut usually lasts.
+  /// Of silence, before a leader of three gives up a copy's place. That copy then needs both others to come
+  /// back, so this is longer than a pause or a cut usually lasts.
   Duration vacate_after = std::chrono::seconds{3};
   Holder holder{};  // Where this copy is.
   /// Whether the lead belongs where that copy is.
@@ -77,9 +77,11 @@ using Send = std::function<void(CopyId to, ByteView head, const SharedBytes& bod
 
 enum class Role : std::uint8_t { recovering, follower, candidate, leader, halted };
 
-struct Vacancy {
+/// A place that the shard can do without for now.
+struct Absence {
   CopyId copy = 0;
-  Duration silence{};  // Of its holder.
+  Duration silence{};      // Of its holder.
+  bool is_vacant = false;  // On a majority of the disks. Otherwise it takes `Consensus::evict` first.
 };
 
 /// How much longer than usual the planned leader must have been fit before it gets the shard back.
@@ -98,14 +100,18 @@ struct Status {
   bool by_earlier = false;            // That process started before this one.
   bool has_current_follower = false;  // One that may lead.
   bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
-  std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
-  std::optional<CopyId> heir{};      // As a leader sees it, if that one is warm.
-  bool needs_all_copies = false;     // It is recovering, and a vouch would not spare it any.
+  std::vector<Absence> absences{};  // As a leader sees them.
+  std::optional<CopyId> heir{};     // As a leader sees it, if that one is warm.
+  bool needs_all_copies = false;    // It is recovering, and a vouch would not spare it any.
 
-  /// As a leader sees it: two other copies are current.
+  /// As a leader sees it: it has a majority without that copy, and all the others are current.
   [[nodiscard]] bool can_spare(CopyId copy) const {
-    return current_copies + std::ranges::count(behind, copy) == movable_copies &&
-           current_copies + behind.size() == movable_copies;
+    return current_copies + behind.size() >= movable_copies &&
+           std::ranges::count(behind, copy) == std::ssize(behind);
+  }
+  [[nodiscard]] std::optional<Absence> vacancy() const {
+    const auto vacant = std::ranges::find(absences, true, &Absence::is_vacant);
+    return vacant == absences.end() ? std::nullopt : std::optional{*vacant};
   }
 };
 
@@ -141,9 +147,11 @@ class Consensus {
   [[nodiscard]] virtual Places places() const { return {}; }
   /// Any copy's disk will do, but not its hearsay. It only tells a recovering copy whom to ask.
   virtual void hear_of(const Places& /*places*/) {}
-  /// Gives away the place of `Status::vacancy`. The owner of that holder is to start it on an empty log.
-  virtual void name_holder(Holder /*holder*/) {}
-  /// For a leader that can spare that follower: vacates its place, and keeps it so for a moment.
+  /// Gives away a place that `Status::absences` calls vacant. The owner of that holder is to start it on an
+  /// empty log.
+  virtual void name_holder(CopyId /*copy*/, Holder /*holder*/) {}
+  /// For a leader that can spare that follower, or finds it absent: vacates its place, and keeps it so for a
+  /// moment.
   virtual void evict(CopyId /*copy*/) {}
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.

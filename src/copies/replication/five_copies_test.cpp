@@ -11,9 +11,25 @@ class FiveCopies : public sim::Scenario {
  protected:
   FiveCopies() : Scenario({.copies = 5, .heir_wait = 16ms, .never_leads = 4}) { found(); }
 
+  /// Copy 0 leads. The holder is left frozen and out of reach, and the next starts on an empty disk.
+  void move(CopyId copy) {
+    group[0].evict(copy);
+    ASSERT_TRUE(group.run_until([&] {
+      return std::ranges::any_of(group[0].status().absences,
+                                 [&](Absence each) { return each.copy == copy && each.is_vacant; });
+    }));
+    group[0].name_holder(copy, spare);
+    group.swap_process(copy, former[copy]);
+    group.member(copy).holder = spare;
+    group.start(copy, Origin::empty);
+  }
+
   bool joins(CopyId copy) {
     return group.run_until([&] { return role(copy) != Role::recovering; }, 2s);
   }
+
+  static constexpr WorkerAddress spare{5, 0};
+  std::array<sim::Group::Process, max_copies> former;
 };
 
 TEST_F(FiveCopies, GoOnWithoutAnyTwoAndNotWithoutThree) {
@@ -103,6 +119,112 @@ TEST_F(FiveCopies, AnHeirTakesOverFromALateLeaderBeforeAnElectionCould) {
   const CopyId heir = *group[0].status().heir;
   group.member(0).paused = true;
   EXPECT_TRUE(group.run_until([&] { return group.leader() == heir; }, 35ms));
+}
+
+TEST_F(FiveCopies, AnEmptyDiskNeedsOnlyThreeThatHaveJoined) {
+  kill(3);
+  group.restart(1, Origin::empty, {});
+  EXPECT_TRUE(joins(1));
+}
+
+TEST_F(FiveCopies, KeepTheSilentOnesPlaceUntilItIsGivenAway) {
+  group.member(3).paused = true;
+  group.run(4s);
+  EXPECT_FALSE(group[0].status().vacancy());
+  kill(1);
+  kill(2);
+  group.member(3).paused = false;
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, ReplaceTwoThatAreDeadAndThenOutlastTwoMore) {
+  kill(1);
+  kill(2);
+  group.run(1s);
+  for (const CopyId copy : {1, 2}) {
+    move(copy);
+    ASSERT_TRUE(joins(copy));
+  }
+  ASSERT_TRUE(becomes_healthy());
+  kill(0);
+  kill(3);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, OnePlaceIsGivenAwayJustAsAnotherIsClosed) {
+  kill(1);
+  kill(2);
+  group.run(1s);
+  group[0].evict(2);
+  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy().has_value(); }));
+  group[0].evict(1);
+  group[0].name_holder(2, spare);
+  EXPECT_TRUE(group.run_until([&] { return log(3).disk().ballot.places[2].holder == spare; }));
+}
+
+TEST_F(FiveCopies, FinishAMoveThoughAnotherCrashesInIt) {
+  move(1);
+  kill(2);
+  EXPECT_TRUE(commits_within(300ms));
+  EXPECT_TRUE(joins(1));
+}
+
+TEST_F(FiveCopies, AnEvictedCopyDoesNotTakeItsPlaceBackWithoutTheLeader) {
+  group[0].evict(1);
+  group.run(1s);
+  EXPECT_TRUE(group[0].status().vacancy());
+  EXPECT_TRUE(group.run_until([&] { return role(1) == Role::follower; })) << "nobody was named";
+}
+
+TEST_F(FiveCopies, OneThatCannotStandFindsALeaderThatItHasNotHeardOf) {
+  group.isolate(4);
+  kill(1);
+  group.run(1s);
+  move(1);
+  ASSERT_TRUE(joins(1));
+  for (const CopyId copy : {0, 2, 3}) group[copy].retire();
+  ASSERT_TRUE(becomes_leader(1));
+  kill(0);
+  kill(2);
+  group.heal();
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(FiveCopies, ADiskFromBeforeAReplacementCountsAsEmptyBesideAnOldOne) {
+  const MemoryLog::Image replaced = log(1).disk();
+  group.restart(1, Origin::empty, {});
+  ASSERT_TRUE(joins(1) && becomes_healthy());
+  const MemoryLog::Image old = log(2).disk();
+  group.isolate(3);
+  group.isolate(4);
+  ASSERT_TRUE(commits());
+  kill(0);
+  group.restart(1, Origin::restarted, replaced);
+  group.restart(2, Origin::restarted, old);
+  group.heal();
+  EXPECT_FALSE(joins(1));
+  EXPECT_FALSE(joins(2));
+  group.restart(0);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(FiveCopies, AClaimThatOnlyTheAbsentOneHasEndsNoLaterProcess) {
+  for (int round = 0; round < 8; ++round) {
+    const MemoryLog::Image before = log(1).disk();
+    group.filter = [](CopyId from, CopyId to, const Message& message) {
+      const auto* hello = std::get_if<Hello>(&message);
+      return from != 3 ? from != 1 || to == 3 || hello == nullptr || hello->claim == 0 : to == 1;
+    };
+    group.restart(1);
+    ASSERT_TRUE(group.run_until([&] { return log(3).disk().ballot.roster[1] > before.ballot.roster[1]; }));
+    group.isolate(3);
+    group.filter = {};
+    group.restart(1, Origin::restarted, before);
+    ASSERT_TRUE(joins(1));
+    group.heal();
+    group.run(200ms);
+    ASSERT_TRUE(becomes_healthy()) << detail(1);
+  }
 }
 
 TEST(Ballots, FitTheStateFileWhenTheyAreFull) {

@@ -363,7 +363,7 @@ TEST_F(TriedBackups, AndThoughItsOwnDiskWasReplacedAndItsLastEntryIsTrimmed) {
   restart_all(1);
   group.needed_entries = 10;
   kill(2);
-  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy.has_value(); }));
+  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy().has_value(); }));
   ASSERT_GT(std::min(log(0).first(), log(1).first()), backups[2].last());
   group.restart(2, Origin::restarted, backups[2]);
   EXPECT_TRUE(becomes_healthy()) << detail(2);

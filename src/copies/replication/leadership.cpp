@@ -112,15 +112,16 @@ void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDe
     own_goal_set_at_ = local_.now();
   }
   for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
-  vacating_.poll(only_partner());
+  vacating_.poll(partners());
   if (!local_.settings().pinned) hand_over(retiring);
 }
 
-std::optional<Vacating::Partner> Leadership::only_partner() const {
-  const auto is_current = [this](const Follower& peer) { return current(peer); };
-  if (std::ranges::count_if(followers_, is_current) != 1) return std::nullopt;
-  const Follower& partner = *std::ranges::find_if(followers_, is_current);
-  return Vacating::Partner{partner.id, partner.counted};
+Vacating::Partners Leadership::partners() const {
+  Vacating::Partners all;
+  for (const Follower& peer : followers_) {
+    if (current(peer)) all.push_back({peer.id, peer.counted});
+  }
+  return all;
 }
 
 bool Leadership::current(const Follower& follower) const {
@@ -263,7 +264,7 @@ Status Leadership::status() const {
     }
   }
   if (has_warm_heir()) status.heir = heir_->id;
-  status.vacancy = vacating_.vacancy();
+  status.absences = vacating_.absences(partners());
   if (handover_) {
     status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
   } else if (!local_.has_room() || !keeps_up) {

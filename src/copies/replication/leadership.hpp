@@ -51,7 +51,7 @@ class Leadership {
   void advance_commit();
   [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
   [[nodiscard]] bool current(const Follower& follower) const;
-  [[nodiscard]] std::optional<Vacating::Partner> only_partner() const;
+  [[nodiscard]] Vacating::Partners partners() const;
   [[nodiscard]] bool overloaded() const;
   /// By a majority.
   [[nodiscard]] Duration supported_at() const;

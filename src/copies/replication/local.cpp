@@ -40,9 +40,9 @@ void Local::add_starts(std::vector<StartNumber>& to, std::span<const StartNumber
 
 void Local::send(CopyId to, Message message, const SharedBytes& body) {
   if (StartNumber* const start = start_of(message)) *start = start_;
-  if (std::optional<Roster>* const told = roster_of(message);
+  if (std::optional<Places>* const told = places_on(message);
       told != nullptr && start_ != 0 && settings_.has_peers_to_spare())
-    *told = roster();
+    *told = places();
   write_message(head_, message);
   send_(to, head_, body);
 }

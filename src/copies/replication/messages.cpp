@@ -26,9 +26,7 @@ bool possible(const Append& append) {
          append.next_within <= std::chrono::hours{1};
 }
 
-bool possible(const std::optional<Roster>& roster) {
-  return !roster || std::ranges::max(*roster) < largest_number;
-}
+bool possible(const std::optional<Places>& places) { return !places || are_possible(*places); }
 
 bool possible(const Message& message) {
   return std::visit(
@@ -36,10 +34,10 @@ bool possible(const Message& message) {
           [](const Append& append) { return possible(append); },
           [](const Ack& ack) {
             return ack.synced <= ack.received && possible(ack.resend_after.value_or(Position{}), ack.term) &&
-                   possible(ack.roster);
+                   possible(ack.places);
           },
           [](const VoteRequest& request) { return possible(request.end, request.term); },
-          [](const VoteReply& reply) { return possible(reply.end, reply.term) && possible(reply.roster); },
+          [](const VoteReply& reply) { return possible(reply.end, reply.term) && possible(reply.places); },
           [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
           [](const Report& report) {
             return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
@@ -81,10 +79,10 @@ StartNumber* start_of(Message& message) {
       message);
 }
 
-std::optional<Roster>* roster_of(Message& message) {
-  if (auto* ack = std::get_if<Ack>(&message)) return &ack->roster;
+std::optional<Places>* places_on(Message& message) {
+  if (auto* ack = std::get_if<Ack>(&message)) return &ack->places;
   auto* reply = std::get_if<VoteReply>(&message);
-  return reply != nullptr ? &reply->roster : nullptr;
+  return reply != nullptr ? &reply->places : nullptr;
 }
 
 Message take_message(ByteView& bytes) {

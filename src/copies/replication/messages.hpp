@@ -78,7 +78,7 @@ struct Ack {
   std::uint64_t free_bytes = 0;  // On its disk.
   Duration stamp{};
   Lapses lapses{};
-  std::optional<Roster> roster{};  // See `roster_of`.
+  std::optional<Places> places{};  // See `places_on`.
   StartNumber start = 0;
 };
 
@@ -98,7 +98,7 @@ struct VoteReply {
   bool granted = false;
   Position end;
   bool offers_log = false;  // The sender has no leader and cannot stand, so its log is for others to fetch.
-  std::optional<Roster> roster{};
+  std::optional<Places> places{};
   StartNumber start = 0;
 };
 
@@ -170,7 +170,8 @@ struct Vouched {
   StartNumber start = 0;
 };
 
-/// The places on the sender's disk. A leader with one current follower sends them until that has them too.
+/// The places on the sender's disk. A leader sends them to a follower until that has them too. Among five, so
+/// does a copy that has no leader, since that may be a holder which it has not heard of.
 struct Census {
   Term term = 0;
   Places places{};
@@ -195,7 +196,7 @@ StartNumber* start_of(Message& message);
 
 /// Null if that kind of message has none. Among five copies, the receiver may be the one peer that missed a
 /// claim. It would then count a promise that a lost disk has forgotten, unless each later promise told it.
-std::optional<Roster>* roster_of(Message& message);
+std::optional<Places>* places_on(Message& message);
 
 /// Takes a message from the front of `bytes`, leaving its body. Throws DecodeError.
 Message take_message(ByteView& bytes);

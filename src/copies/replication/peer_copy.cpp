@@ -100,14 +100,14 @@ void PeerCopy::drop_streams() {
   pulls_.stop_serving();
 }
 
-void PeerCopy::rejoin() {
+void PeerCopy::rejoin(Duration wait) {
   invariant(local_.start() != 0, "only a copy that had joined loses its place");
   election_.reset();
   drop_streams();
   marks_.withdraw();
   local_.leave();
   successor_ = false;
-  role_.emplace<Recovery>(local_, disk_);
+  role_.emplace<Recovery>(local_, disk_, wait);
 }
 
 void PeerCopy::take_lead() {
@@ -178,8 +178,8 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
     learn_of_start(from, *start, std::nullopt);
     if (*start != 0) missed_claim_[from] = false;
   }
-  if (const std::optional<Roster>* roster = roster_of(head); roster != nullptr && *roster && trusts_rosters())
-    learn_of_roster(from, **roster);
+  if (const std::optional<Places>* told = places_on(head); told != nullptr && *told && local_.is_writer())
+    learn_of_places(**told);
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
                         [&](const auto& other) { on(from, other); }},
@@ -193,9 +193,10 @@ bool PeerCopy::is_shut_out(CopyId copy, StartNumber start) const {
   return start != 0 && (start < latest || (start == latest && local_.is_closed(copy)));
 }
 
-// A disk of another history may have counted more starts.
+// A disk of another history may have counted more starts. Among five it is usual to have missed a claim.
 bool PeerCopy::skips_claim(CopyId copy, StartNumber start) const {
-  return start != 0 && local_.is_writer() && is_vacant(local_.places(), local_.roster(), copy);
+  return start != 0 && local_.is_writer() && !local_.settings().has_peers_to_spare() &&
+         is_vacant(local_.places(), local_.roster(), copy);
 }
 
 bool PeerCopy::is_named(CopyId copy) const { return places()[copy].holder == local_.places()[copy].holder; }
@@ -205,7 +206,10 @@ void PeerCopy::hear_of(const Places& places) {
 }
 
 void PeerCopy::evict(CopyId copy) {
-  invariant(is_peer(copy) && status().can_spare(copy), "only a leader that can spare a copy evicts it");
+  const Status own = status();
+  invariant(
+      is_peer(copy) && (own.can_spare(copy) || std::ranges::count(own.absences, copy, &Absence::copy) > 0),
+      "only a leader that can spare a copy evicts it");
   as<Leadership>().vacating().evict(copy);
   void_word_of(copy);
 }
@@ -232,12 +236,6 @@ void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time
   if (is<Recovery>()) as<Recovery>().start_over();
 }
 
-void PeerCopy::learn_of_roster(CopyId from, const Roster& roster) {
-  for (const CopyId peer : local_.peers()) {
-    if (peer != from) learn_of_start(peer, roster[peer], std::nullopt);
-  }
-}
-
 void PeerCopy::void_word_of(CopyId copy) {
   election_.lose(copy);
   if (leading()) as<Leadership>().on_restarted(copy);
@@ -245,8 +243,17 @@ void PeerCopy::void_word_of(CopyId copy) {
 
 void PeerCopy::on(CopyId from, const Superseded& superseded) {
   if (is<Recovery>() || superseded.by < local_.start()) return;
-  if (superseded.is_vacated || (is<AwaitingWitness>() && superseded.has_no_log)) return rejoin();
+  const Settings& settings = local_.settings();
+  // Among five it could take its place back without the leader, which is about to give that away.
+  if (superseded.is_vacated)
+    return rejoin(settings.has_peers_to_spare() ? settings.vacate_after : Duration{});
+  if (is<AwaitingWitness>() && superseded.has_no_log) return rejoin();
   if (superseded.by == local_.start()) return;
+  // A later process would have counted this start. So that claim is an earlier one's, and reached few disks.
+  if (settings.has_peers_to_spare() && count_of(superseded.by) == count_of(local_.start())) {
+    rejoin();
+    return local_.save_in_roster(settings.self, superseded.by);
+  }
   if (!missed_claim_[from] || superseded.started > local_.settings().started)
     return give_way(superseded.started);
   // That claim may be a dead process's, which reached no other disk. The reports will tell.
@@ -364,7 +371,8 @@ bool PeerCopy::takes_claim(CopyId from, const Hello& hello) const {
   if (hello.token != acquaintances_[from].token || hello.claim == 0 || is_shut_out(from, hello.claim))
     return false;
   if (local_.is_writer()) return is_named(from);
-  if (is<Recovery>() && as<Recovery>().is_known_to_be_old()) return true;
+  if (local_.settings().has_peers_to_spare() || (is<Recovery>() && as<Recovery>().is_known_to_be_old()))
+    return true;
   if (is_vacant(local_.places(), local_.roster(), from)) return false;
   return is_named(from) || places()[from].stage == Place::Stage::open;
 }
@@ -399,11 +407,13 @@ void PeerCopy::on(CopyId from, const Report& report) {
   if (shows_a_rival(from, report)) return give_way(report.started[local_.settings().self]);
   if (report.is_accepted()) pulls_.saw(from, report.end);
   as<Recovery>().on_report(from, report);
+  if (as<Recovery>().is_blank()) disk_ = DiskState::blank;
   if (!trusts_rosters() || !as<Recovery>().counts(from)) return;
   if (local_.is_writer()) learn_of_places(report.places);
   // The sender's own number may be one that it has not claimed yet.
   for (const CopyId peer : local_.peers()) {
-    if (peer != from && is_named(peer) && !is_closed(report.places, report.roster, peer))
+    if (peer != from && (is_named(peer) || local_.settings().has_peers_to_spare()) &&
+        !is_closed(report.places, report.roster, peer))
       learn_of_start(peer, report.roster[peer], report.started[peer]);
   }
 }
@@ -473,7 +483,21 @@ bool PeerCopy::catch_up(Duration now) {
   return std::exchange(allowance.bytes, 0) < portion;
 }
 
+void PeerCopy::ask_for_places() {
+  if (!is<Voter>() || election_.leader()) {
+    ask_for_places_at_ = forever;
+    return;
+  }
+  if (local_.has_come(ask_for_places_at_)) {
+    for (const CopyId peer : local_.peers())
+      local_.send(peer, Census{.term = term(), .places = local_.places()});
+    ask_for_places_at_ = forever;
+  }
+  ask_for_places_at_ = std::min(ask_for_places_at_, local_.now() + local_.usual_election_timeout());
+}
+
 void PeerCopy::poll_as_follower() {
+  if (local_.settings().has_peers_to_spare()) ask_for_places();
   const Term term_before = term();
   // It may have the only log that can win, so it cannot stay out for good.
   if (!reluctant_ || is<Recovery>() || election_.leader()) {

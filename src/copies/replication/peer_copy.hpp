@@ -33,7 +33,9 @@ class PeerCopy final : public Consensus {
     return is<Recovery>() ? as<Recovery>().heard() : local_.places();
   }
   void hear_of(const Places& places) override;
-  void name_holder(Holder holder) override { as<Leadership>().vacating().name_holder(holder); }
+  void name_holder(CopyId copy, Holder holder) override {
+    as<Leadership>().vacating().name_holder(copy, holder);
+  }
   void evict(CopyId copy) override;
 
   [[nodiscard]] bool accepts_proposals() const override;
@@ -85,7 +87,7 @@ class PeerCopy final : public Consensus {
   void finish_vouch();
   void resume();
   void resume_on_mark();
-  void rejoin();
+  void rejoin(Duration wait = {});
   void take_lead();
   void step_down();
   void halt(Halted why);
@@ -110,7 +112,6 @@ class PeerCopy final : public Consensus {
   /// Whether that process has joined though its place is vacant.
   [[nodiscard]] bool skips_claim(CopyId copy, StartNumber start) const;
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
-  void learn_of_roster(CopyId from, const Roster& roster);
   void learn_of_places(const Places& places);
   /// Whether the holder that it hears is the one that its disk names.
   [[nodiscard]] bool is_named(CopyId copy) const;
@@ -125,6 +126,7 @@ class PeerCopy final : public Consensus {
   void adopt(Term term, CopyId vote = none);
   [[nodiscard]] bool shows_a_rival(CopyId from, const Report& report) const;
   void give_way(std::optional<Time> rival_started);
+  void ask_for_places();
   void poll_as_follower();
   void poll_as_leader();
   [[nodiscard]] bool takes_entries() const;
@@ -159,6 +161,7 @@ class PeerCopy final : public Consensus {
   bool hurried_ = false;
   bool has_guest_ = false;
   HandbackDelays handback_delays_;
+  Duration ask_for_places_at_ = forever;
   Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
 };
 

@@ -107,5 +107,26 @@ TEST(RandomFaults, NorAmongFiveWithDisksFromABench) {
             0);
 }
 
+TEST(RandomFaults, NorWhileFiveCopiesMove) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 300, sim::Repairs::quick, sim::Heirs::off,
+                      sim::Hosts::lose_power, sim::Copies::five)
+                .moves,
+            0);
+}
+
+TEST(RandomFaults, NorWhileFiveAreFilledFirstWithHeirsAndBootMarks) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 200, sim::Repairs::filled_first, sim::Heirs::on,
+                      sim::Hosts::stay_up, sim::Copies::five)
+                .moves,
+            0);
+}
+
+TEST(RandomFaults, NorWhileFiveMoveBesideDisksFromABench) {
+  EXPECT_GT(run_seeds(sim::Backups::tried_out, 200, sim::Repairs::quick, sim::Heirs::off,
+                      sim::Hosts::lose_power, sim::Copies::five)
+                .moves,
+            0);
+}
+
 }  // namespace
 }  // namespace tw::replication

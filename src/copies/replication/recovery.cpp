@@ -10,11 +10,15 @@ namespace {
 /// How long two copies that both restart wait for the third, whose place they find vacant.
 constexpr Duration hearing_for_the_absent = std::chrono::milliseconds{500};
 
+/// Among five, an empty disk's claim counts that many more starts. No disk leaves as many claims unfinished.
+constexpr std::uint64_t starts_of_a_new_disk = 1024;
+
 }  // namespace
 
-Recovery::Recovery(Local& local, DiskState disk)
+Recovery::Recovery(Local& local, DiskState disk, Duration wait)
     : local_(local),
       disk_(disk),
+      asks_from_(local.now() + wait),
       hello_{.incarnation = local.new_nonce(),
              .round = 1,
              .started = local.settings().started,
@@ -45,7 +49,8 @@ void Recovery::on_report(CopyId from, const Report& report) {
   if (report.starts) held_[from] = {*report.starts, digest_of(*report.starts)};
   judge();
   const bool is_clear = verdicts_ && !refusal_;
-  if (is_clear && shut_out_ && round >= *shut_out_)
+  // A peer that has lost its disk since it stored the claim has to store it again.
+  if (is_clear && shut_out_ && round >= *shut_out_ && has_stored_claim(from))
     peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
 
   if (std::ranges::all_of(needed_, [&](CopyId copy) { return answered(copy, hello_.round); })) {
@@ -92,9 +97,11 @@ bool Recovery::is_known_to_be_old() const {
 }
 
 bool Recovery::has_only_log(CopyId peer) const {
-  if (!empty(disk_) || local_.settings().copies != movable_copies) return false;
-  const std::optional<Report>& third = peers_[third_beside(local_.settings().self, peer)].latest;
-  return third && empty(third->disk);
+  const auto is_empty = [&](CopyId other) {
+    return other != peer && peers_[other].latest && empty(peers_[other].latest->disk);
+  };
+  return empty(disk_) && std::cmp_greater_equal(std::ranges::count_if(local_.peers(), is_empty),
+                                                local_.settings().supporters());
 }
 
 std::optional<CopyId> Recovery::surely_vacant() const {
@@ -110,6 +117,7 @@ std::optional<CopyId> Recovery::surely_vacant() const {
 }
 
 std::optional<CopyId> Recovery::seemingly_vacant() const {
+  if (local_.settings().has_peers_to_spare()) return std::nullopt;
   if (const std::optional<CopyId> vacant = surely_vacant()) return vacant;
   Places places = local_.places();
   Roster roster = local_.roster();
@@ -252,20 +260,36 @@ void Recovery::excuse(std::optional<CopyId> peer) {
   rely_on(needed);
 }
 
+bool Recovery::was_replaced(CopyId copy) const {
+  const Places& own = copy == local_.settings().self ? local_.places() : peers_[copy].latest->places;
+  const auto is_far_ahead = [&](const Roster& roster) {
+    return count_of(roster[copy]) >= count_of(own[copy].start) + starts_of_a_new_disk;
+  };
+  return is_far_ahead(local_.roster()) || std::ranges::any_of(local_.peers(), [&](CopyId peer) {
+           return counts(peer) && is_far_ahead(peers_[peer].latest->roster);
+         });
+}
+
+bool Recovery::is_sound(CopyId peer) const {
+  const CopyId self = local_.settings().self;
+  if (!counts(peer) || !(counts(self) || empty(disk_))) return false;
+  const Report& report = *peers_[peer].latest;
+  return !empty(report.disk) && !was_replaced(peer) &&
+         (report.start != 0 || !(empty(disk_) || was_replaced(self)));
+}
+
 // Another choice means another target, so one is kept for as long as those peers answer.
 void Recovery::choose_peers(const Disks& disks) {
   const std::size_t enough = local_.settings().supporters() + 1;
-  Local::Peers sound;
   const auto is_at_hand = [&](CopyId peer) { return disks[peer].has_value(); };
-  if (std::cmp_greater_equal(std::ranges::count_if(local_.peers(), is_at_hand), enough)) {
-    give_verdicts(disks);
-    std::ranges::copy_if(local_.peers(), std::back_inserter(sound), [&](CopyId peer) {
-      return counts(peer) && !empty(peers_[peer].latest->disk) &&
-             !local_.has_come(peers_[peer].answered_at + local_.settings().election_timeout);
-    });
-  }
-  if (sound.size() < enough || empty(disk_) || !counts(local_.settings().self)) {
-    if (!target()) rely_on(local_.peers());
+  if (std::cmp_greater_equal(std::ranges::count_if(local_.peers(), is_at_hand), enough)) give_verdicts(disks);
+  Local::Peers sound;
+  std::ranges::copy_if(local_.peers(), std::back_inserter(sound), [&](CopyId peer) {
+    return is_sound(peer) && !local_.has_come(peers_[peer].answered_at + local_.settings().election_timeout);
+  });
+  if (sound.size() < enough) {
+    if (!target() || !std::ranges::all_of(needed_, [&](CopyId peer) { return is_sound(peer); }))
+      rely_on(local_.peers());
   } else if (!std::ranges::includes(sound, needed_)) {
     rely_on(sound);
   }
@@ -274,8 +298,9 @@ void Recovery::choose_peers(const Disks& disks) {
   refusal_.reset();
 }
 
+// Among five, those that are left may have answered before they were sound.
 void Recovery::rely_on(const Local::Peers& needed) {
-  if (needed.size() > needed_.size() || (needed.size() == needed_.size() && needed != needed_)) {
+  if (needed != needed_ && (needed.size() >= needed_.size() || local_.settings().has_peers_to_spare())) {
     shut_out_.reset();
     for (Peer& each : peers_) each.least_end.reset();
   }
@@ -357,7 +382,13 @@ void Recovery::claim_above(StartNumber highest) {
   stage_ = std::max(stage_, Stage::claiming);
   is_newcomer_ |= finds_its_place_vacant();
   claim_round_ = ++hello_.round;
-  local_.choose_own_start(count_of(highest) + 1);
+  const bool is_of_five = local_.settings().has_peers_to_spare();
+  // Its claim will hide that, so the disk has to remember it.
+  if (is_of_five && disk_ == DiskState::used && was_replaced(local_.settings().self)) {
+    disk_ = DiskState::blank;
+    local_.save_incarnation(0, local_.log().ballot().voted_for);
+  }
+  local_.choose_own_start(count_of(highest) + (is_of_five && empty(disk_) ? starts_of_a_new_disk : 1));
   local_.save_in_roster(local_.settings().self, local_.own_start());
   shut_out_.reset();
   for (Peer& peer : peers_) peer.least_end.reset();
@@ -424,7 +455,7 @@ void Recovery::poll() {
     hello_.claim = local_.own_start();
     asked_at_ = long_ago;
   }
-  const Duration ask_at = asked_at_ + local_.settings().heartbeat;
+  const Duration ask_at = std::max(asks_from_, asked_at_ + local_.settings().heartbeat);
   local_.wake_at(ask_at);
   if (local_.has_come(ask_at)) ask();
 }
@@ -520,7 +551,7 @@ bool Recovery::awaits_vouch() const {
 Status Recovery::status() const {
   const auto waiting = [](std::string detail) { return Status{Role::recovering, 0, std::move(detail)}; };
   // The answers of one round come from different moments, so it takes two to be sure.
-  if (rounds_with_too_many_empty_ > 1) {
+  if (rounds_with_too_many_empty_ > 1 && too_many_empty()) {
     return {empty(disk_) ? Role::halted : Role::recovering, 0,
             fmt::format("{} of the shard's disks are empty, so saved messages may be lost: bring one back, "
                         "or vouch for a "
@@ -553,7 +584,7 @@ Status Recovery::status() const {
   if (empty(disk_)) return status;
   if (must_claim()) {
     status.detail += local_.settings().has_peers_to_spare()
-                         ? ", since its last start was cut short"
+                         ? ", since it needs three other copies to take its place"
                          : ", since it needs both other copies to take its place";
   } else if (is_outdated()) {
     status.detail += ", since its disk is older than its last run";

@@ -17,8 +17,10 @@
 // A peer whose place is vacant is left out of all three (vacancy.hpp). If one is silent before that, a copy
 // whose host can tell that its disk is current goes on under its last start instead (boot_mark.hpp).
 //
-// Of five copies, any three others will do, since they meet every majority. Each disk among them that is
-// empty or does not count, and its own too, takes one more. tests/spin/members.pml is the model.
+// Of five copies, any three others will do, since they meet every majority and only one disk is old. A disk
+// that is empty or does not count is no answer. An empty one may be the second that is lost, so it needs
+// three others that have joined, or else all four. Its claim skips far ahead, and any disk that had the place
+// before it then counts as empty too. tests/spin/members.pml is the model.
 //
 // A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
@@ -30,7 +32,8 @@ namespace tw::replication {
 
 class Recovery {
  public:
-  Recovery(Local& local, DiskState disk);
+  /// It asks nothing until `wait` has passed.
+  Recovery(Local& local, DiskState disk, Duration wait = {});
 
   /// Call first for each report. Returns false if it is void, such as for another incarnation.
   [[nodiscard]] bool accepts(CopyId from, const Report& report) const;
@@ -48,7 +51,9 @@ class Recovery {
   [[nodiscard]] bool is_newcomer() const { return is_newcomer_; }
   /// Its disk is empty, does not count, or is from before its own place was given up.
   [[nodiscard]] bool is_known_to_be_old() const;
-  /// Whether this disk and the third are both empty.
+  /// Its disk was empty, or has turned out to be as good as that.
+  [[nodiscard]] bool is_blank() const { return disk_ == DiskState::blank; }
+  /// Whether most disks are empty, this one among them and that peer's aside.
   [[nodiscard]] bool has_only_log(CopyId peer) const;
 
   /// The copy may now vote and count toward commits.
@@ -105,6 +110,10 @@ class Recovery {
   void excuse(std::optional<CopyId> peer);
   /// Of five copies.
   void choose_peers(const Disks& disks);
+  /// Of five copies: an empty disk has claimed that copy's place since its own disk last had it.
+  [[nodiscard]] bool was_replaced(CopyId copy) const;
+  /// Whether that peer may be one of only three.
+  [[nodiscard]] bool is_sound(CopyId peer) const;
   void rely_on(const Local::Peers& needed);
   /// By a peer that has joined. A claim that it lacks has never counted, whichever other disk has it.
   [[nodiscard]] std::optional<CopyId> surely_vacant() const;
@@ -147,6 +156,7 @@ class Recovery {
   Local& local_;
   DiskState disk_;
   Duration began_ = local_.now();
+  Duration asks_from_;
   Duration first_answer_at_ = forever;
   Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.

@@ -16,6 +16,10 @@
 // While it does, the leader may name another holder, which starts like a replaced disk. A backup may hold a
 // naming that never reached the other disk, so the former holder's next claim outranks a naming, and only a
 // disk that is known to be current lets a claim end a vacancy. tests/spin/vacancy.pml is the model.
+//
+// Among five copies a start does without one peer anyway, so a place is given up only to be given away. The
+// steps are the same, with a majority for "both", but no start is excused by a vacancy. To the others a new
+// holder is an empty disk, and so is a former one that comes back (recovery.hpp).
 
 #include "replication/local.hpp"
 
@@ -24,26 +28,24 @@ namespace tw::replication {
 /// A leader's part in that.
 class Vacating {
  public:
-  /// The follower that is current, if only one is.
+  /// A follower that is current.
   struct Partner {
     CopyId id = 0;
     Index synced = 0;
   };
+  using Partners = boost::container::static_vector<Partner, max_copies - 1>;
 
-  explicit Vacating(Local& local) : local_(local), began_(local.now()) {}
+  explicit Vacating(Local& local);
 
-  void on_answer(CopyId from, const Census& answer) { stored_by_[from] = answer.places; }
-  void on_restarted(CopyId copy) { stored_by_[copy].reset(); }
-  void poll(std::optional<Partner> partner);
-  /// Closes the place of a copy that is not silent.
+  void on_answer(CopyId from, const Census& answer) { peers_[from].stored = answer.places; }
+  void on_restarted(CopyId copy) { peers_[copy].stored.reset(); }
+  void poll(const Partners& partners);
   void evict(CopyId copy);
   /// That copy must get no answer, or it would claim its place before another could be named.
-  [[nodiscard]] bool keeps_out(CopyId copy) const { return !local_.has_come(kept_out_until_[copy]); }
+  [[nodiscard]] bool keeps_out(CopyId copy) const { return !local_.has_come(peers_[copy].kept_out_until); }
 
-  /// Once both disks have it.
-  [[nodiscard]] std::optional<Vacancy> vacancy() const;
-  /// For the place that `vacancy` names.
-  void name_holder(Holder holder);
+  [[nodiscard]] std::vector<Absence> absences(const Partners& partners) const;
+  void name_holder(CopyId copy, Holder holder);
 
  private:
   /// What the log held when this leader first saw that place closing.
@@ -52,18 +54,24 @@ class Vacating {
     Index last = 0;
   };
 
+  struct Peer {
+    Duration expected_since{};     // This leader began, or named its holder.
+    std::optional<Places> stored;  // On its disk.
+    std::optional<Closure> closure;
+    Duration kept_out_until = long_ago;
+    Duration told_at = long_ago;
+  };
+
   [[nodiscard]] Duration silence_of(CopyId copy) const;
-  [[nodiscard]] bool is_on_both_disks(CopyId copy) const;
+  [[nodiscard]] bool has_stored(CopyId peer, CopyId copy) const;
+  [[nodiscard]] bool is_vacant(CopyId copy) const;
+  [[nodiscard]] bool is_to_be_told(CopyId partner, const Partners& partners) const;
   void close(CopyId copy);
-  void finish_closing(CopyId copy, Partner partner);
+  void finish_closing(CopyId copy, const Partners& partners);
   void tell(CopyId partner);
 
   Local& local_;
-  Duration began_;  // Or when it last named a holder.
-  std::array<std::optional<Places>, max_copies> stored_by_;
-  std::optional<Closure> closure_;
-  std::array<Duration, max_copies> kept_out_until_{long_ago, long_ago, long_ago, long_ago, long_ago};
-  Duration told_at_ = long_ago;
+  std::array<Peer, max_copies> peers_;
 };
 
 }  // namespace tw::replication

@@ -11,7 +11,7 @@ constexpr WorkerAddress spare{3, 0};
 
 struct Vacancies : sim::Scenario {
   bool is_vacated() {
-    return group.run_until([&] { return group.leader() && group[*group.leader()].status().vacancy; });
+    return group.run_until([&] { return group.leader() && group[*group.leader()].status().vacancy(); });
   }
   void lose_copy_2() {
     found();
@@ -23,7 +23,7 @@ struct Vacancies : sim::Scenario {
     found();
     group.swap_process(2, frozen);
     ASSERT_TRUE(is_vacated());
-    group[0].name_holder(spare);
+    group[0].name_holder(2, spare);
     group.member(2).holder = spare;
     group.start(2, Origin::empty);
   }
@@ -58,7 +58,7 @@ struct Vacancies : sim::Scenario {
     group.restart(1, Origin::empty, {});
     ASSERT_TRUE(commits());
     ASSERT_TRUE(is_vacated());
-    group[0].name_holder(spare);
+    group[0].name_holder(2, spare);
     group.run(20ms);
     ASSERT_GT(backup.ballot.places[2], log(0).disk().ballot.places[2]);
     group.restart(1, Origin::restarted, backup);
@@ -105,7 +105,7 @@ TEST_F(Vacancies, TheSameNodeFillsThePlaceAndKeepsItsLog) {
   ASSERT_TRUE(commits());
   group.start(2, Origin::restarted);
   ASSERT_TRUE(becomes_healthy());
-  EXPECT_FALSE(group[0].status().vacancy);
+  EXPECT_FALSE(group[0].status().vacancy());
   kill(0);
   EXPECT_TRUE(commits());
 }
@@ -113,7 +113,7 @@ TEST_F(Vacancies, TheSameNodeFillsThePlaceAndKeepsItsLog) {
 TEST_F(Vacancies, AProcessThatWasOnlyPausedJoinsAgain) {
   found();
   pause(2, 4s);
-  ASSERT_TRUE(group[0].status().vacancy);
+  ASSERT_TRUE(group[0].status().vacancy());
   ASSERT_TRUE(becomes_healthy());
   kill(1);
   EXPECT_TRUE(commits());
@@ -208,7 +208,7 @@ TEST_F(Vacancies, AVouchedCopyWithASlowDiskChoosesOneNumberAndEndsTheVacancyOnce
   group.run(100ms);
   const StartNumber chosen = log(2).ballot().roster[2];
   group.run(100ms);
-  EXPECT_TRUE(group[0].status().vacancy);
+  EXPECT_TRUE(group[0].status().vacancy());
   group.member(2).disk_stuck = false;
   EXPECT_TRUE(becomes_healthy());
   EXPECT_EQ(log(0).ballot().roster[2], chosen);
@@ -247,7 +247,7 @@ TEST_F(Vacancies, AClaimThatOnlyABackupHasDoesNotUndoAVacancy) {
   ASSERT_TRUE(commits()) << detail(1);
   ASSERT_TRUE(group.run_until([&] { return !group[0].places()[2].holder; }));
   ASSERT_TRUE(is_vacated());
-  group[0].name_holder(spare);
+  group[0].name_holder(2, spare);
   group.member(2).holder = spare;
   group.restart(2, Origin::empty, {});
   EXPECT_TRUE(becomes_healthy());
@@ -347,7 +347,7 @@ TEST_F(Vacancies, AnotherDiskMayBeLostWhileItDoes) {
 
 TEST_F(Vacancies, ItFearsNoLossBesideAnotherDiskThatIsBeingRefilled) {
   lose_copy_2();
-  group[0].name_holder(spare);
+  group[0].name_holder(2, spare);
   group.run(20ms);
   group.filter = [](CopyId, CopyId to, const Message& message) {
     return to != 1 || !std::holds_alternative<Append>(message);
@@ -395,8 +395,8 @@ TEST_F(Vacancies, ACopyThatIsEvictedStaysOutUntilAnotherIsNamed) {
   ASSERT_TRUE(becomes_healthy());
   group[0].evict(2);
   group.run(1s);
-  ASSERT_TRUE(group[0].status().vacancy);
-  group[0].name_holder({});
+  ASSERT_TRUE(group[0].status().vacancy());
+  group[0].name_holder(2, {});
   group.swap_process(2, frozen);
   group.restart(2, Origin::empty, {});
   EXPECT_TRUE(becomes_healthy());
@@ -441,12 +441,12 @@ TEST_F(Vacancies, ACopyThatIsEvictedAsItStartsDoesNotKeepClaimingAtTheFollower) 
       [&] {
         const Status status = group[0].status();
         if (status.can_spare(2)) group[0].evict(2);
-        return status.vacancy.has_value();
+        return status.vacancy().has_value();
       },
       1s));
   group.run(500ms);
   EXPECT_EQ(log(2).ballot().roster[2], last_claim);
-  EXPECT_TRUE(group[0].status().vacancy);
+  EXPECT_TRUE(group[0].status().vacancy());
 }
 
 }  // namespace

@@ -45,6 +45,15 @@ TEST_F(TwoRooms, SayHowFullEachThreadIsWithARackLost) {
               testing::HasSubstr("north: survived\n    node1, thread 1: 60% full\n    node1, thread 2: 60%"));
 }
 
+TEST_F(TwoRooms, SurviveAnyRackOrTwoNodesWithFiveCopies) {
+  for (const char* rack : {"north", "south"})
+    cluster.nodes.push_back({.name = fmt::format("{}2", rack), .rack = rack});
+  cluster.nodes[2].rack = "gate";
+  cluster.copies = 5;
+  for (const char* loss : {"rack north", "rack south", "rack gate", "any two nodes at once"})
+    EXPECT_THAT(text(), testing::HasSubstr(fmt::format("losing {}: survived\n", loss)));
+}
+
 TEST_F(TwoRooms, SayWhatStops) {
   sketch.federates[0].pin = 0;
   sketch.federates[1].copies = 2;

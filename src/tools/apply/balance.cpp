@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/places.hpp"
+#include "model/node_map.hpp"
 
 namespace tw::apply {
 namespace {
@@ -39,7 +39,7 @@ Balance::Balance(const Plan& plan, const Cluster& cluster, std::span<const doubl
 }
 
 bool Balance::can_move(const ShardSpec& shard, std::size_t copy) {
-  return shard.copies.size() == movable_copies && (copy > 0 || !shard.pinned);
+  return shard.copies.size() >= movable_copies && (copy > 0 || !shard.pinned);
 }
 
 double Balance::weight(Copy copy) const {
@@ -65,15 +65,13 @@ void Balance::move(Copy copy, NodeId node) {
 }
 
 bool Balance::fits(Copy copy, NodeId node) const {
-  const std::vector<NodeId>& nodes = homes_[copy.shard];
-  for (std::uint32_t other = 0; other < nodes.size(); ++other) {
-    if (other == copy.number) continue;
-    if (!cluster_.may_share_a_shard(node, nodes[other])) return false;
-    // Two of a shard's copies must be able to lead it.
-    if (!cluster_.nodes[node].leads && (copy.number == 0 || !cluster_.nodes[nodes[other]].leads))
-      return false;
-  }
-  return !cluster_.nodes[node].retired;
+  std::vector<NodeId> others = homes_[copy.shard];
+  others.erase(others.begin() + copy.number);
+  // A majority of a shard's copies must be able to lead it.
+  const auto leads = [this](NodeId each) { return cluster_.nodes[each].leads; };
+  if (!leads(node) && (copy.number == 0 || std::ranges::count_if(others, leads) <= std::ssize(others) / 2))
+    return false;
+  return !cluster_.nodes[node].retired && fits_beside(cluster_, node, others);
 }
 
 // A node loads Python only as it starts.

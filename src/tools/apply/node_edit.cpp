@@ -28,7 +28,7 @@ NodeEdit::NodeEdit(const Plan& stored, const NodeList& in_force, const Cluster& 
   Balance balance{stored, after, loads, std::move(homes), present, std::move(newcomers)};
   if (const std::optional<ShardId> homeless = balance.settle()) {
     obstacles_.push_back(
-        fmt::format("too few nodes or racks would be left for the three copies of shard {}", *homeless));
+        fmt::format("too few nodes or racks would be left for the copies of shard {}", *homeless));
     return;
   }
   for (const ShardSpec& shard : stored.shards) {
@@ -66,7 +66,7 @@ std::vector<NodeId> NodeEdit::compare(const Cluster& before, const Cluster& file
 void NodeEdit::find_fixed_copies(const Plan& stored, const Cluster& after) {
   if (std::ranges::none_of(stored.shards,
                            [](const ShardSpec& shard) { return Balance::can_move(shard, 1); })) {
-    obstacles_.emplace_back("the nodes have changed, and only a shard with three copies can move");
+    obstacles_.emplace_back("the nodes have changed, and only a shard with three copies or five can move");
     return;
   }
   for (const ShardSpec& shard : stored.shards) {
@@ -75,9 +75,7 @@ void NodeEdit::find_fixed_copies(const Plan& stored, const Cluster& after) {
       if (!node.retired || Balance::can_move(shard, copy)) continue;
       obstacles_.push_back(
           fmt::format("{} cannot be retired, since {} {}", node.name, shard.federates.front().name,
-                      shard.pinned && copy == 0              ? "is pinned to it"
-                      : shard.copies.size() > movable_copies ? "has five copies, which do not move"
-                                                             : "has fewer than three copies"));
+                      shard.pinned && copy == 0 ? "is pinned to it" : "has fewer than three copies"));
     }
   }
 }

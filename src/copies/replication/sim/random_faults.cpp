@@ -138,24 +138,41 @@ class RandomFaults {
   void repair() {
     if (const CopyId copy = any_copy(); one_in(8) && is_misplaced(copy)) change_machines(copy);
     const std::optional<CopyId> leader = group_.leader();
-    const std::optional<Vacancy> vacancy = leader ? group_[*leader].status().vacancy : std::nullopt;
-    if (!vacancy) return evict_at_times(leader);
-    const Place place = group_[*leader].places()[vacancy->copy];
-    vacated_.insert(place.start);
-    for (const CopyId stayer : {*leader, third_beside(*leader, vacancy->copy)}) {
-      if (!group_.covers(group_.member(stayer).log.disk()) && losses_.empty())
-        throw Error("a place is vacant, though copy {} lacks entry {}", stayer, group_.committed());
+    if (!leader) return;
+    const Status status = group_[*leader].status();
+    if (!status.vacancy()) evict_at_times(*leader);
+    for (const Absence absence : status.absences) {
+      if (absence.is_vacant) {
+        if (give_away_at_times(*leader, absence)) return;
+      } else if (!group_.member(*leader).paused && absence.silence >= group_.shape().vacate_after &&
+                 !(group_.shape().pinned && absence.copy == 0) && one_in(10)) {
+        return group_[*leader].evict(absence.copy);
+      }
     }
-    if (group_.member(*leader).paused || vacancy->silence < 20ms || !one_in(60)) return;
-    group_[*leader].name_holder(other_than(place.holder));
-    ++tally_.moves;
   }
 
-  void evict_at_times(std::optional<CopyId> leader) {
-    if (!leader || group_.member(*leader).paused || !one_in(400)) return;
-    if (const CopyId copy = any_copy();
-        copy != *leader && group_.member(copy).holder && group_[*leader].status().can_spare(copy))
-      group_[*leader].evict(copy);
+  bool give_away_at_times(CopyId leader, Absence vacancy) {
+    const Place place = group_[leader].places()[vacancy.copy];
+    vacated_.insert(place.start);
+    std::uint32_t stayers = 0;
+    for (CopyId copy = 0; copy < group_.shape().copies; ++copy)
+      stayers += copy != vacancy.copy && group_.covers(group_.member(copy).log.disk()) ? 1 : 0;
+    if (stayers <= group_.shape().copies / 2 && losses_.empty() && !has_ended(vacancy.copy, place))
+      throw Error("a place is vacant, though only {} others have entry {}", stayers, group_.committed());
+    if (group_.member(leader).paused || vacancy.silence < 20ms || !one_in(60)) return false;
+    group_[leader].name_holder(vacancy.copy, other_than(place.holder));
+    ++tally_.moves;
+    return true;
+  }
+
+  /// Among five, a leader may be the last to hear that its vacancy has.
+  bool has_ended(CopyId copy, const Place& vacant) { return has_five() && true_place(copy) > vacant; }
+
+  void evict_at_times(CopyId leader) {
+    if (group_.member(leader).paused || !one_in(400)) return;
+    if (const CopyId copy = any_copy(); copy != leader && (group_.member(copy).holder || has_five()) &&
+                                        group_[leader].status().can_spare(copy))
+      group_[leader].evict(copy);
   }
 
   static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{3, 0}; }
@@ -166,7 +183,11 @@ class RandomFaults {
                        ? Place{}
                        : group_.member(copy).log.disk().ballot.places[copy];
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
-      if (other != copy && !forgetful_.contains(other))
+      // Among five, a naming may outlive its leader on a backup alone, and the node that it names believes
+      // that.
+      const bool is_believed =
+          !forgetful_.contains(other) || (has_five() && !group_.member(other).is_from_bench);
+      if (other != copy && is_believed)
         latest = std::max(latest, group_.member(other).log.disk().ballot.places[copy]);
     }
     return latest;
@@ -432,8 +453,8 @@ class RandomFaults {
       throw Error("copy {} is doubted for no reason:{}", copy, describe_copies());
   }
 
-  void vouch_for_the_third() {
-    for (CopyId copy = 0; copy < movable_copies; ++copy) {
+  void vouch_for_the_rest() {
+    for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
       if (newcomers_.contains(copy) || forgetful_.contains(copy)) continue;
       if (group_.member(copy).consensus && group_[copy].status().vouched) continue;
       ++tally_.vouches;
@@ -449,8 +470,10 @@ class RandomFaults {
       const Status status = group_[copy].status();
       // A bench that stopped in the middle of a start looks like a replacement of the other copies.
       if (status.superseded && tally_.restores_from_benches > 0) group_.restart(copy);
-      if (status.detail.starts_with("two of the shard's disks are empty") && !newcomers_.empty())
-        vouch_for_the_third();
+      // Among five, that of an empty disk makes the real one count as empty too.
+      const bool may_lack_disks = !newcomers_.empty() || (has_five() && tally_.restores_from_benches > 0);
+      if (status.detail.find("of the shard's disks are empty") != std::string::npos && may_lack_disks)
+        vouch_for_the_rest();
       if (status.role != Role::halted || !status.detail.starts_with("no other disk knows")) continue;
       require_a_reason_for_doubt(copy);
       if (newcomers_.contains(copy)) {
@@ -512,9 +535,11 @@ class RandomFaults {
     };
     if (group_.run_until(healthy, 2s)) return;
     // A backup from before a move may have counted more starts of the former holder than the next has had.
-    if (tally_.moves > 0 && !forgetful_.empty() && group_.member(*forgetful_.begin()).is_from_bench) {
+    const auto tried =
+        std::ranges::find_if(forgetful_, [&](CopyId copy) { return group_.member(copy).is_from_bench; });
+    if (tally_.moves > 0 && tried != forgetful_.end()) {
       ++tally_.replacements;
-      group_.restart(*forgetful_.begin(), Origin::empty, {});
+      group_.restart(*tried, Origin::empty, {});
       if (group_.run_until(healthy, 2s)) return;
     }
     throw Error("the shard did not recover:{}", describe_copies());

@@ -25,7 +25,7 @@ void Locator::watch(const ShardSpec& planned, bool is_held) {
 bool Locator::hear(ShardId shard, const Whereabouts& news) {
   const auto known = known_.find(shard);
   if (known == known_.end()) return false;
-  if (known->second.planned.size() != movable_copies || !replication::are_possible(news.places))
+  if (known->second.planned.size() < movable_copies || !replication::are_possible(news.places))
     throw DecodeError("a copy cannot have moved there");
   Places& places = known->second.places;
   if (!news.is_sure) return false;

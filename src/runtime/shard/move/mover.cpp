@@ -42,14 +42,16 @@ std::optional<history::Move> Mover::inspect(Duration now, const replication::Sta
     filler_.reset();
   steps_aside_ = steps_aside_ && filler_;
   if (copy_.options.lodging == nullptr || !leads) return std::nullopt;
-  if (status.vacancy && filler_ && filler_->copy() == status.vacancy->copy) {
-    const CopyId copy = status.vacancy->copy;
+  for (const auto& [copy, silence, is_vacant] : status.absences) {
+    if (!is_vacant || !filler_ || filler_->copy() != copy) continue;
     filler_.reset();
     return move(copy, home_of(copy), has_new_home(copy) ? Cause::new_home : Cause::node_back);
   }
   if (is_urgent(now)) return std::nullopt;
-  if (status.vacancy) return fill(*status.vacancy, now);
-  send_home(status, now);
+  for (const replication::Absence absence : status.absences) {
+    if (std::optional<history::Move> made = fill(absence, now)) return made;
+  }
+  if (!status.vacancy()) send_home(status, now);
   return std::nullopt;
 }
 
@@ -60,11 +62,12 @@ WorkerAddress Mover::home_of(CopyId copy) const {
 bool Mover::may_hold(CopyId copy, WorkerAddress worker) const {
   const Cluster& cluster = copy_.options.lodging->nodes().cluster();
   const std::vector<WorkerAddress>& holders = copy_.spec.copies;
+  std::vector<NodeId> others;
   for (CopyId other = 0; other < holders.size(); ++other) {
     if (holders[other].node >= cluster.nodes.size()) return false;  // Its list of nodes is out of date.
-    if (other != copy && !cluster.may_share_a_shard(worker.node, holders[other].node)) return false;
+    if (other != copy) others.push_back(holders[other].node);
   }
-  return worker != holders[copy];
+  return worker != holders[copy] && fits_beside(cluster, worker.node, others);
 }
 
 std::vector<WorkerAddress> Mover::candidates_for(CopyId copy) const {
@@ -74,30 +77,34 @@ std::vector<WorkerAddress> Mover::candidates_for(CopyId copy) const {
   return all;
 }
 
-std::optional<history::Move> Mover::fill(replication::Vacancy vacancy, Duration now) {
+std::optional<history::Move> Mover::fill(replication::Absence absence, Duration now) {
   // A new federation's nodes are started one by one, and have until just before its first tag.
-  if (copy_.clock.local() < -copy_.options.repair_after && !has_new_home(vacancy.copy)) return std::nullopt;
-  const WorkerAddress home = home_of(vacancy.copy);
+  if (copy_.clock.local() < -copy_.options.repair_after && !has_new_home(absence.copy)) return std::nullopt;
+  const WorkerAddress home = home_of(absence.copy);
   // The shards of one node take turns, so that they do not all fill at once, and each offer counts those
   // before.
   constexpr std::uint32_t turns = 8;
   const Duration patience =
-      (has_new_home(vacancy.copy) ? copy_.options.vacate_after : copy_.options.repair_after) +
+      (has_new_home(absence.copy) ? copy_.options.vacate_after : copy_.options.repair_after) +
       copy_.spec.id % turns * copy_.options.repair_after / 30;
-  if (vacancy.silence < patience - offer_lasts) return std::nullopt;
-  std::vector<WorkerAddress> candidates = candidates_for(vacancy.copy);
+  if (absence.silence < patience - offer_lasts) return std::nullopt;
+  std::vector<WorkerAddress> candidates = candidates_for(absence.copy);
   for (const WorkerAddress worker : candidates) invite(worker);
-  if (vacancy.silence < patience) return std::nullopt;
+  if (absence.silence < patience) return std::nullopt;
   // The home may only be slower to answer than a spare.
   const auto is_fresh = [now](const auto& offer) { return now - offer.second.since < 2 * offer_lasts; };
-  if (has_new_home(vacancy.copy) && !offers_.contains(home) && std::ranges::all_of(offers_, is_fresh))
+  if (has_new_home(absence.copy) && !offers_.contains(home) && std::ranges::all_of(offers_, is_fresh))
     return std::nullopt;
   const bool had_any = !candidates.empty();
   std::erase_if(candidates, [&](WorkerAddress worker) { return !offers_.contains(worker); });
-  lacks_offers_ = had_any && candidates.empty();
+  lacks_offers_ |= had_any && candidates.empty();
   if (candidates.empty()) return std::nullopt;
+  if (!absence.is_vacant) {
+    consensus_.evict(absence.copy);
+    return std::nullopt;
+  }
   const auto burden = [&](WorkerAddress worker) { return worker == home ? 0 : offers_.at(worker).copies; };
-  return move(vacancy.copy, std::ranges::min(candidates, {}, burden), history::Move::Cause::silence);
+  return move(absence.copy, std::ranges::min(candidates, {}, burden), history::Move::Cause::silence);
 }
 
 bool Mover::has_new_home(CopyId copy) const {
@@ -136,7 +143,7 @@ void Mover::invite(WorkerAddress worker, CopyId to_fill) {
 
 history::Move Mover::move(CopyId copy, WorkerAddress to, history::Move::Cause cause) {
   const NodeId from = copy_.spec.copies[copy].node;
-  consensus_.name_holder(copy_.as_holder(copy, to));
+  consensus_.name_holder(copy, copy_.as_holder(copy, to));
   offers_.erase(to);
   urgent_until_ = copy_.monotonic() + change_of_hands;
   return {from, to.node, cause};

@@ -42,7 +42,7 @@ class Mover {
   [[nodiscard]] bool may_hold(replication::CopyId copy, WorkerAddress worker) const;
   [[nodiscard]] bool has_new_home(replication::CopyId copy) const;
   [[nodiscard]] bool is_home_ready(replication::CopyId copy, Duration now) const;
-  std::optional<history::Move> fill(replication::Vacancy vacancy, Duration now);
+  std::optional<history::Move> fill(replication::Absence absence, Duration now);
   void send_home(const replication::Status& status, Duration now);
   void invite(WorkerAddress worker, replication::CopyId to_fill = none);
   history::Move move(replication::CopyId copy, WorkerAddress to, history::Move::Cause cause);

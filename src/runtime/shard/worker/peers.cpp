@@ -124,7 +124,7 @@ void Peers::describe(protocol::ShardStatus& status) const {
   if (copy_.options.lodging != nullptr) status.nodes_version = copy_.options.lodging->nodes().list().version;
   status.current_copies = own.current_copies;
   if (own.heir) status.heir = address_of(*own.heir).node;
-  if (own.vacancy) status.vacant = address_of(own.vacancy->copy).node;
+  if (const auto vacancy = own.vacancy()) status.vacant = address_of(vacancy->copy).node;
   for (const WorkerAddress holder : copy_.spec.copies) status.holders.push_back(holder.node);
   for (const replication::CopyId behind : own.behind) status.behind.push_back(address_of(behind).node);
 }

@@ -71,7 +71,7 @@ void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   const replication::CopyId sender =
       envelope.is_of_consensus() ? peers_.sender_of(from, envelope) : peers_.other_copy_at(from);
   if (sender == none) {
-    if (copy_.options.lodging == nullptr || spec_.copies.size() != movable_copies)
+    if (copy_.options.lodging == nullptr || spec_.copies.size() < movable_copies)
       throw DecodeError("the sender holds no other copy of that shard");
     return announcer_.on_stray_frame(from);
   }
