@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/error.hpp"
+#include "base/scratch_directory.hpp"
+
 namespace tw::change {
 namespace {
 
@@ -22,19 +25,34 @@ std::vector<std::string> lack_of_room(std::array<std::uint64_t, 4> free, std::st
         {name, {std::string(1, disks[node]), free[node] * mebibyte}, node == 0 ? 0 : 100 * mebibyte});
   }
   plan.shards = {{.copies = {{1}, {2}, {3}}}};
-  return find_lack_of_room(plan, {{100 * mebibyte}}, nodes, std::vector<std::string>{"a", "b", "c"});
+  return find_lack_of_room(
+      room_needed(plan, {{100 * mebibyte}}, nodes, std::vector<std::string>{"a", "b", "c"}), nodes);
 }
 
 TEST(RoomForAChange, DependsOnEachNodesPartInIt) {
-  EXPECT_THAT(lack_of_room({400, 628, 628, 428}), IsEmpty());
+  EXPECT_THAT(lack_of_room({401, 629, 629, 429}), IsEmpty());
   EXPECT_THAT(
-      lack_of_room({399, 628, 627, 427}),
-      ElementsAre(HasSubstr("disk of a, which has 399"), HasSubstr("disk of c"), HasSubstr("disk of d")));
+      lack_of_room({400, 629, 628, 428}),
+      ElementsAre(HasSubstr("disk of a, which has 400"), HasSubstr("disk of c"), HasSubstr("disk of d")));
 }
 
 TEST(RoomForAChange, IsAddedUpForNodesThatShareADisk) {
-  EXPECT_THAT(lack_of_room({400, 1000, 1000, 428}, "1223"),
-              ElementsAre(HasSubstr("1257 MiB on the disk of b, c")));
+  EXPECT_THAT(lack_of_room({401, 1000, 1000, 429}, "1223"),
+              ElementsAre(HasSubstr("1259 MiB on the disk of b, c")));
+}
+
+TEST(RoomForAChange, IsHeldWhollyOrNotAtAllAndGivenUpByStages) {
+  const ScratchDirectory folder;
+  const auto held = [&] { return measure_room(folder.path()).held_bytes / mebibyte; };
+  const RoomNeeded needed{mebibyte, 2 * mebibyte, 4 * mebibyte};
+  hold_room(folder.path(), 7, needed, 0);
+  EXPECT_EQ(held(), 7U);
+  EXPECT_THAT([&] { hold_room(folder.path(), 8, needed, std::uint64_t{1} << 60U); },
+              testing::ThrowsMessage<Error>(HasSubstr("Make room")));
+  release_room(folder.path(), 7, RoomFor::parts);
+  EXPECT_EQ(held(), 5U);
+  release_room(folder.path(), 7);
+  EXPECT_EQ(held(), 0U);
 }
 
 }  // namespace
