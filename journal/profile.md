@@ -21,7 +21,7 @@ So the nodes take 8 to 10% less. The vehicles gain 5 to 7%, since half of their 
 |---|---|
 | Every build | No. Two builds that no cache can serve took 87 minutes of processor time on a crowded host, with the examples. |
 | Keep the profile in the repository | No. Each edit outdates some of it, and GCC then drops that function's counts. |
-| **Only the packages** | Built. CI makes that build in its spare time, and runs the packages' test on it. |
+| **Only the packages** | Built. CI made that build too at first. But it has no cache, takes an hour of processor time, and trains with real-time threads beside the sanitized tests. So CI tests the packages of the ordinary build, and the optimised ones are tested by hand before a release. |
 
 The price is that the other tests run on a binary that is not the shipped one, and that two builds of the packages differ in their bytes. Results do not: federates' arithmetic is in their modules.
 
