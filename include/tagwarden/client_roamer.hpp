@@ -68,13 +68,10 @@ class RawRoamer {
   /// Also promises that the port has nothing more before `next`.
   template <class T>
   void publish(RoamingPort<T> port, const std::type_identity_t<T>& value, Tag tag, Tag next) {
-    // The last vehicle's room is still in the cache. It is borrowed, since `on_trouble` may publish.
-    thread_local Bytes room;
-    Bytes encoded = std::move(room);
-    encoded.clear();
+    Bytes encoded;  // The heap has warmer memory to give than a buffer of the roamer's own would be.
+    encoded.reserve(sizeof value);
     encode(encoded, value);
     send(port.place, encoded, tag, next);
-    room = std::move(encoded);
   }
   void send(std::size_t port, ByteView payload, Tag tag, Tag next);
   /// Only the promise, as for a sensor that has yet to make its first reading.

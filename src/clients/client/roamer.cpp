@@ -262,9 +262,7 @@ class RawRoamer::Journey : public Dense {
       const std::size_t device = stay.watch - watches_.data();
       // Waiting here would hold up the other vehicles of this thread.
       if (watchdog_.must_wait(device)) return stay.seat->remind_soon();
-      // The last vehicle's room is still in the cache. It is borrowed, since `obey_` may poll another.
-      thread_local Bytes room;
-      Received command{.payload = std::move(room)};
+      Received command;
       bool has_one = false;
       attempt(stay, [&] { has_one = stay.seat->next_command(command); });
       if (!has_one) return;
@@ -284,7 +282,6 @@ class RawRoamer::Journey : public Dense {
       if (stay.seat) stay.seat->count_command(command.tag, age, was_fresh);
       if (common_.options.on_command && stay.counts())
         common_.options.on_command(stay.pool, command, was_fresh);
-      room = std::move(command.payload);
     }
   }
 

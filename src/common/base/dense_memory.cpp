@@ -11,6 +11,7 @@
 #include <new>
 #include <utility>
 
+#include "base/inheriting_mutex.hpp"
 #include "base/prefetch.hpp"
 
 namespace tw {
@@ -33,7 +34,7 @@ constexpr std::size_t lines_for(std::size_t bytes) {
 }
 
 struct DensePool {
-  std::mutex mutex;
+  InheritingMutex mutex;  // Real-time threads share it with those that may be starved.
   char* unused = nullptr;
   std::size_t unused_bytes = 0;
   std::array<void*, lines_for(largest_dense_block) + 1> given_back{};  // By lines. Each leads to the next.
@@ -47,30 +48,36 @@ struct DensePool {
   }
 };
 
-constinit DensePool dense_pool;  // NOLINT(*-non-const-global-variables): one for the process, like the heap.
+/// It outlives static objects. Another thread may have been in the middle of a change, so a child of `fork`
+/// begins afresh.
+DensePool& dense_pool() {
+  static DensePool& pool = *new DensePool;
+  return pool;
+}
 
-// Another thread may have been in the middle of a change, so a child of `fork` begins afresh.
 const int dense_pool_survives_forks =
-    ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool); });
+    (dense_pool(), ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool()); }));
 
 }  // namespace
 
 void* take_dense(std::size_t bytes) {
   if (bytes >= largest_dense_block) return ::operator new (bytes, std::align_val_t{cache_line_bytes});
   const std::size_t lines = lines_for(bytes);
-  const std::scoped_lock lock(dense_pool.mutex);
-  void*& spare = dense_pool.given_back.at(lines);
+  DensePool& pool = dense_pool();
+  const std::scoped_lock lock(pool.mutex);
+  void*& spare = pool.given_back.at(lines);
   if (spare != nullptr) return std::exchange(spare, *static_cast<void**>(spare));
   const std::size_t size = lines * cache_line_bytes;
-  if (dense_pool.unused_bytes < size) dense_pool.add_slab();
-  dense_pool.unused_bytes -= size;
-  return std::exchange(dense_pool.unused, dense_pool.unused + size);
+  if (pool.unused_bytes < size) pool.add_slab();
+  pool.unused_bytes -= size;
+  return std::exchange(pool.unused, pool.unused + size);
 }
 
 void give_back_dense(void* block, std::size_t bytes) noexcept {
   if (bytes >= largest_dense_block) return ::operator delete (block, std::align_val_t{cache_line_bytes});
-  const std::scoped_lock lock(dense_pool.mutex);
-  *static_cast<void**>(block) = std::exchange(dense_pool.given_back.at(lines_for(bytes)), block);
+  DensePool& pool = dense_pool();
+  const std::scoped_lock lock(pool.mutex);
+  *static_cast<void**>(block) = std::exchange(pool.given_back.at(lines_for(bytes)), block);
 }
 
 }  // namespace tw
