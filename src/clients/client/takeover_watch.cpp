@@ -29,13 +29,15 @@ void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& watched,
   }
 }
 
+bool TakeoverWatch::covers(NodeId node) const { return questions_.contains(node) && tunnels_.is_ready(node); }
+
 void TakeoverWatch::review() {
   for (const NodeId node : watched_) ask(node);
   alarm_.set(jittered(between_watch_reviews));
 }
 
 void TakeoverWatch::ask(NodeId node) {
-  if (node == leader_ || covers(node)) return;
+  if (node == leader_ || questions_.contains(node)) return;
   const auto answered = [this, node, asked_at = boot_time()](ByteView frame) {
     const auto question = questions_.extract(node);
     const auto reply = from_bytes<protocol::Reply>(frame);

@@ -27,8 +27,8 @@ class TakeoverWatch {
   void follow(NodeId leader, const std::vector<NodeId>& watched, const std::vector<NodeId>& holders);
   /// The last that any link has found, or `none`.
   [[nodiscard]] NodeId leader() const { return leader_; }
-  /// Whether that copy would tell of its own accord.
-  [[nodiscard]] bool covers(NodeId node) const { return questions_.contains(node); }
+  /// Whether that copy would tell of its own accord, which it cannot until it has been dialled.
+  [[nodiscard]] bool covers(NodeId node) const;
 
  private:
   void review();

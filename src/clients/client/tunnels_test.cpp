@@ -98,5 +98,16 @@ TEST_F(ReturningNodes, ThatOnlyStandByOrHaveNoDeadlinesWaitUntilTheFleetHasItsLe
   const tcp::socket standing_by = nodes_[3].accept();
 }
 
+TEST_F(ReturningNodes, AFollowerThatHasYetToAnswerIsNotCountedOnToTellOfATakeover) {
+  std::shared_ptr<TakeoverWatch> watch = thread_->run([&] {
+    nodes_[2].listen();
+    std::shared_ptr<TakeoverWatch> made = tunnels_->watch(1);
+    made->follow(3, {3, 2}, {3, 2});
+    return made;
+  });
+  const tcp::socket silent = nodes_[2].accept();
+  thread_->run([&] { EXPECT_FALSE(std::exchange(watch, nullptr)->covers(2)); });
+}
+
 }  // namespace
 }  // namespace tw::client
