@@ -81,6 +81,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
 | [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
 | [A seat's core](seat-core.md) | What does a vehicle do in each tick, and why does that still cost twice what a model takes? |
+| [A vehicle's tick, packed](dense-vehicles.md) | How much of a vehicle's cost is cold memory, and should a surge's readings share datagrams? |
+| [A fleet that returns](returning-fleet.md) | Which handshakes does a vehicle need after an outage, and which can wait? |
 | [The cipher](cipher.md) | Which library seals a small packet soonest? |
 | [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
 | [Live lanes](live-lanes.md) | Why did a slower path put a live log 400 ms behind? |
@@ -526,6 +528,7 @@ None of these is in the tree.
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | A strict grid for entries | 9c7d953d | 095aa5c8 | [It spent a takeover's slack for 1 to 4% of the cores](grid.md#the-options) |
 | Taking readings in only when a worker's own sleep ends | 0b70a35b | d2efc241 | [It saved 5% of a worker that had time to spare](dense-edge.md#options) |
+| Letting a surge's readings share a datagram | 9eff7f31a | 055ac25c9 | [It saved a ninth of the vehicles' cost in a surge, and more readings were late](dense-vehicles.md#sharing-datagrams-in-a-surge) |
 | A crowded heir pauses its replay | ca523383 | bebdc297 | [No clear gain, and a slower takeover](shedding.md#pausing-a-crowded-heir) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

@@ -101,6 +101,7 @@ TEST_F(ReturningNodes, ThatOnlyStandByOrHaveNoDeadlinesWaitUntilTheFleetHasItsLe
 TEST_F(ReturningNodes, AFollowerThatHasYetToAnswerIsNotCountedOnToTellOfATakeover) {
   std::shared_ptr<TakeoverWatch> watch = thread_->run([&] {
     nodes_[2].listen();
+    calls_[3] = tunnels_->call(3, 1, {nullptr, [](const auto&) {}});
     std::shared_ptr<TakeoverWatch> made = tunnels_->watch(1);
     made->follow(3, {3, 2}, {3, 2});
     return made;
