@@ -27,7 +27,7 @@ The price is that a spool is back up to 6 s later than its vehicle's brakes, and
 
 | | Before | After |
 |---|---|---|
-| From the restart to the end of the lapse | Over 9 s, twice | RESULTS |
+| From the restart to the end of the lapse | Over 9 s, twice | 1.1, 1.8 and 2.8 s. Before the last fix below: 1.4, 2.0 and 5.0 s |
 | Handshakes of a vehicle in the first 2.5 s | 10 to 11 | 3 to 4 |
 | Calls in vain during the outage, for each vehicle and second | 46 | 18 |
 
