@@ -1,36 +1,30 @@
 #pragma once
 
-#include <thread>
-#include <utility>
+#include <optional>
 
+#include "os/canary.hpp"
+#include "os/governor.hpp"
 #include "os/priority.hpp"
 
 namespace tw::os {
 
-/// One thread's priority, which is a worker's for as long as a PriorityGovernor allows. Use it on that
-/// thread.
+/// One thread's real-time priority, and the rests that a Governor orders. Use it on that thread.
 class GovernedPriority {
  public:
-  /// Returns false if that is not permitted. Until then the thread is left as it is.
-  bool raise() { return is_wanted_ = is_raised_ = set_priority(Priority::worker); }
-  [[nodiscard]] bool was_granted() const { return is_wanted_; }
+  GovernedPriority();
 
-  /// Accounts for one round of the loop.
-  void account(Duration working, Duration sleeping) {
-    if (!is_wanted_) return;
-    const auto [realtime, rest] = governor_.account(working, sleeping);
-    if (std::exchange(is_raised_, realtime) != realtime)
-      set_priority(realtime ? Priority::worker : Priority::normal);
-    if (rest == Duration{}) return;
-    const auto end = std::chrono::steady_clock::now() + rest;
-    std::this_thread::sleep_for(rest);
-    governor_.credit(std::chrono::steady_clock::now() - end);
-  }
+  /// Gives the thread a worker's priority. Returns false if that is not permitted.
+  bool raise();
+  [[nodiscard]] bool was_granted() const { return was_granted_; }
+
+  /// Accounts for one round of the loop, and may rest.
+  void account(Duration working, Duration sleeping);
+  [[nodiscard]] bool is_host_full() const { return governor_.is_host_full(); }
 
  private:
-  PriorityGovernor governor_;
-  bool is_wanted_ = false;
-  bool is_raised_ = false;
+  std::optional<Canary> canary_;
+  Governor governor_;
+  bool was_granted_ = false;
 };
 
 }  // namespace tw::os

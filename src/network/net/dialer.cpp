@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include "os/priority.hpp"
 #include "protocol/handshake.hpp"
 
 namespace tw::net {
@@ -16,7 +15,6 @@ struct Dialer::Call {
 Dialer::Dialer(std::shared_ptr<trust::Credentials> credentials)
     : credentials_(std::move(credentials)), thread_([this] {
         ::pthread_setname_np(::pthread_self(), "dialer");
-        os::make_nicer(-20);  // Or a full host would never mend its links.
         while (!quitting_) loop_.turn(forever);
       }) {}
 

@@ -31,7 +31,6 @@
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
-#include "os/priority.hpp"
 
 namespace tw::node {
 namespace {
@@ -215,12 +214,6 @@ std::optional<int> Node::run() {
   start_gossip();
   await_signal();
   tick();
-  if (options_.realtime && setup_.is_to_hold(&ShardSpec::realtime)) {
-    // It answers every call, so it goes first in the time that real-time threads leave. Threads that it
-    // starts from now on do not.
-    os::set_priority(os::Priority::normal);
-    os::make_nicer(-20);
-  }
 
   while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
 

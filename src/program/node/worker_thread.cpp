@@ -297,7 +297,7 @@ void WorkerThread::loop() {
     restart_halted_copies();
     finish_moves();
     rehearsal_.poll(*worker_, copies_);
-    worker_->set_crowded(crowding_.is_crowded(woke));
+    worker_->set_crowded(crowding_.is_crowded(woke) || priority_.is_host_full());
     const Duration rest = worker_->poll();
     heed_verdicts();
     const Duration polled = clock_.monotonic();
