@@ -20,13 +20,13 @@ Canary::~Canary() {
   ::sem_destroy(&call_);
 }
 
-Duration Canary::take_wait() {
+Duration Canary::waited() {
   const Duration woke_at = woke_at_;
   const Duration now = read_clock(CLOCK_MONOTONIC);
-  if (woke_at < called_at_) return now - called_at_;
-  const Duration wait = woke_at - std::exchange(called_at_, now);
+  if (woke_at < called_at_) return waited_ + (now - called_at_);
+  waited_ += woke_at - std::exchange(called_at_, now);
   ::sem_post(&call_);
-  return wait;
+  return waited_;
 }
 
 void Canary::live() {

@@ -19,14 +19,15 @@ class Canary {
   Canary(const Canary&) = delete;
   Canary& operator=(const Canary&) = delete;
 
-  /// How long it took to wake since the last call, or has taken so far. It is then woken again.
-  Duration take_wait();
+  /// How long it has waited in all. If it has woken since the last call, it is woken again.
+  Duration waited();
 
  private:
   void live();
 
   sem_t call_{};
   Duration called_at_{};
+  Duration waited_{};  // Before that.
   std::atomic<Duration> woke_at_{};
   std::atomic<bool> is_over_ = false;
   std::thread thread_;

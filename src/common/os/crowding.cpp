@@ -1,7 +1,11 @@
 #include "os/crowding.hpp"
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
+#include <limits>
 
 namespace tw::os {
 namespace {
@@ -23,6 +27,25 @@ Duration time_kept_waiting() {
   Duration::rep waiting = 0;
   counts.seekg(0) >> running >> waiting;
   return Duration{waiting};
+}
+
+Duration idle_time() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  std::ifstream file{"/proc/stat"};
+  const auto next_line = [&] {
+    return !file.ignore(std::numeric_limits<std::streamsize>::max(), '\n').eof();
+  };
+  // After the total, lines read "cpuN user nice system idle ...".
+  std::int64_t ticks = 0;
+  while (next_line() && file.get() == 'c' && file.get() == 'p' && file.get() == 'u') {
+    std::size_t processor = 0;
+    std::int64_t busy = 0;
+    std::int64_t idle = 0;
+    if (file >> processor >> busy >> busy >> busy >> idle && CPU_ISSET(processor, &allowed)) ticks += idle;
+  }
+  return Duration{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * ticks /
+         std::max(CPU_COUNT(&allowed), 1);
 }
 
 bool Crowding::is_crowded(Duration now) {

@@ -11,6 +11,10 @@ namespace tw::os {
 /// say.
 Duration time_kept_waiting();
 
+/// How long the processors that this thread may use have been idle, on average. Each counts in steps of 10
+/// ms.
+Duration idle_time();
+
 /// Tells whether a thread's host is short of processors for it. Waits beyond a usual share add up to a debt,
 /// so one long wait is soon forgotten, and a lasting shortage is not. Use it on that thread.
 class Crowding {

@@ -7,58 +7,56 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration window = 40ms;
-/// A normal thread waits for about one slice of another's, which takes this long with a fifth of a processor.
-constexpr Duration starving_wait = 10ms;
-/// A thread that works for less of its time has nothing to yield, and does not ask how the others fare.
-constexpr int time_per_idle_work = 32;
-/// Only real-time threads can keep one waiting, so a longer wait shows that they are what fills the host.
-constexpr int time_per_lone_wait = 16;
-constexpr double least_share = 0.05;
-/// Normal threads also wait for each other, as beside a batch job, and that must not make this one late.
-constexpr double least_share_if_alone = 0.75;
+constexpr Duration period = 200ms;
+/// A thread that has little to do starves nobody, and seldom looks how the others fare.
+constexpr Duration work_between_looks = 2ms;
+/// On a busy host any normal thread waits for a period now and then.
+constexpr int periods_to_step_down = 2;
+/// Beside a batch job no processor is ever idle, and only trying shows that there is room again.
+constexpr Duration between_returns = 25 * period;
 
-constexpr Duration least_rest = 250us;
-/// A longer round earns no longer rest.
-constexpr Duration longest_counted_work = 50ms;
+/// A thread rests for one part in so many. Otherwise the kernel's own threads on that processor would starve,
+/// or the kernel would stop it for 50 ms in each second.
+constexpr int work_per_rest = 16;
+constexpr Duration one_rest = 250us;
 /// Sleep spares later rests up to this much, so that a burst of work needs none.
 constexpr Duration most_saved_rest = 5ms;
 
 }  // namespace
 
-Duration Governor::account(Duration working, Duration sleeping) {
-  working_ += working;
-  elapsed_ += working + sleeping;
-  if (elapsed_ >= window) end_window();
-  const auto rest_for = [this](Duration work) {
-    return std::chrono::duration_cast<Duration>(work * (1 / share_ - 1));
-  };
-  owed_rest_ =
-      std::clamp(owed_rest_ + rest_for(working) - sleeping, -most_saved_rest, rest_for(longest_counted_work));
-  if (owed_rest_ < least_rest) return {};
-  elapsed_ += owed_rest_;
-  return std::exchange(owed_rest_, {});
-}
-
-void Governor::credit(Duration overslept) {
-  owed_rest_ -= overslept;
-  elapsed_ += overslept;
-}
-
-bool Governor::is_host_full() const { return share_ < least_share_if_alone; }
-
-void Governor::end_window() {
-  const Duration elapsed = std::exchange(elapsed_, {});
-  const bool is_idle = std::exchange(working_, {}) < elapsed / time_per_idle_work;
-  const Duration before = std::exchange(waited_, host_.kept_waiting());
-  if (is_idle || host_.normal_wait() < starving_wait) {
-    // The fixed step evens out the shares of different threads.
-    const double windows = static_cast<double>(elapsed / window);
-    share_ = std::min(whole_share, share_ + (share_ / 16 + 0.01) * windows);
-    return;
+Governor::Verdict Governor::account(Duration working, Duration sleeping, Duration now) {
+  sums_.sleeping += sleeping;
+  if (realtime_ && (worked_since_look_ += working) >= work_between_looks) {
+    worked_since_look_ = {};
+    sums_.normal_waited = host_.normal_waited();
   }
-  const bool is_alone = waited_ - before < elapsed / time_per_lone_wait;
-  share_ = std::max(share_ * 0.8, is_alone ? std::min(share_, least_share_if_alone) : least_share);
+  if (now / period != sums_.at / period) end_period(now);
+  if (!realtime_) return {false};
+  owed_rest_ = std::clamp(owed_rest_ + working / work_per_rest - sleeping, -most_saved_rest, 2 * one_rest);
+  return {true, owed_rest_ >= one_rest ? std::exchange(owed_rest_, {}) : Duration{}};
+}
+
+void Governor::end_period(Duration now) {
+  const Sums before = at_period_start_;
+  const Duration elapsed = now - before.at;
+  sums_.at = now;
+  sums_.kept_waiting = host_.kept_waiting();
+  if (realtime_) {
+    // Only other real-time threads can keep it waiting. If they do not, normal threads wait for each other.
+    const bool is_to_blame = sums_.kept_waiting - before.kept_waiting > elapsed / 8 ||
+                             sums_.sleeping - before.sleeping < elapsed / 20;
+    const bool is_starving = is_to_blame && sums_.normal_waited - before.normal_waited > elapsed / 2;
+    starved_periods_ = is_starving ? starved_periods_ + 1 : 0;
+    realtime_ = starved_periods_ < periods_to_step_down;
+    if (!realtime_) sums_.idle = host_.idle_time();
+  } else {
+    sums_.idle = host_.idle_time();
+    realtime_ =
+        sums_.idle - before.idle > elapsed / 16 || now / between_returns != before.at / between_returns;
+    starved_periods_ = 0;
+    sums_.normal_waited = host_.normal_waited();
+  }
+  at_period_start_ = sums_;
 }
 
 }  // namespace tw::os
