@@ -182,7 +182,7 @@ bool Subscriptions::skip_cut(Feed& feed, Duration now) {
       feed.place.cursor < tables_.acknowledged[feed.durable])
     return true;
   if (cut->entry > parts_.gate.released()) return false;
-  if (!feed.unsent.empty()) speak(feed, now, std::nullopt);
+  if (!feed.unsent.empty()) speak(feed, now);
   feed.place.cursor = cut->end;
   reply(parts_.network, feed.client, protocol::Skipped{cut->from, cut->end, cut->lost});
   return true;
@@ -402,9 +402,12 @@ std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
   return all;
 }
 
-void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped_after) {
-  const std::optional<Tag> at_stop =
-      stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
+std::optional<Tag> Subscriptions::stop_before(Index index) const {
+  return stopped_after_ && index > *stopped_after_ ? state_.stop : std::nullopt;
+}
+
+void Subscriptions::speak(Feed& feed, Duration now) {
+  const std::optional<Tag> at_stop = stop_before(feed.in_step ? head_ : feed.place.cursor.index);
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
   feed.unsent.send(parts_.network, feed.client, resume_at(feed), at_stop);
@@ -420,7 +423,7 @@ Duration Subscriptions::send_heartbeats(Duration now) {
     if (is_congested(feed.client)) fall_out_of_step(feed);
     feed.awaits_heartbeat = feed.in_step;
     if (!feed.in_step) continue;
-    speak(feed, now, std::nullopt);
+    speak(feed, now);
     heartbeats_.emplace(feed.speak_at, feed.client);
   }
   return heartbeats_.empty() ? forever : heartbeats_.top().first;
@@ -438,13 +441,15 @@ bool Subscriptions::is_congested(ClientId client) const {
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   follow_renumbering();
   bound_feeds_of_past_holders();
-  if (stopped_after) all_fall_out_of_step();  // Each is to be told when it has had everything.
+  stopped_after_ = stopped_after;
   const Index old_head = head_;
   advance_head();
-  Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
+  // Each is to be told when it has had everything, which it is in its turn.
+  if (std::exchange(stop_at_head_, stop_before(head_)) != stop_before(head_)) all_fall_out_of_step();
+  Duration wake = take_turns(now, 2 * (head_ - old_head));
   if (durable_places_.advance()) wake = now;
   for (Feed* const feed : gathering_) {
-    if (!feed->unsent.empty()) speak(*feed, now, stopped_after);
+    if (!feed->unsent.empty()) speak(*feed, now);
   }
   gathering_.clear();
   end_feeds_of_past_holders();
@@ -452,7 +457,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   return std::min(wake, send_heartbeats(now));
 }
 
-Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries) {
+Duration Subscriptions::take_turns(Duration now, Index least_entries) {
   Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
   std::uint64_t scanned = 0;
   for (auto next = out_of_step_.lower_bound(std::exchange(next_turn_, 0)); next != out_of_step_.end();) {
@@ -475,12 +480,12 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
     } else {
       progress = catch_up(feed, least_entries, scanned);
     }
-    speak(feed, now, stopped_after);
+    speak(feed, now);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
     if (progress == Reading::Progress::lost) {
       refuse_lost(client, feed);
       forget(client);
-    } else if (!stopped_after) {
+    } else {
       try_to_get_in_step(feed);
     }
   }

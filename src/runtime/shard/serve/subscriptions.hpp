@@ -96,9 +96,11 @@ class Subscriptions {
   /// nothing if no feed is, or if the entry is not here whole.
   std::optional<std::size_t> share(Index index);
   /// Lets the feeds that are behind read, and returns when to call it again.
-  Duration take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries);
+  Duration take_turns(Duration now, Index least_entries);
   /// Sends what the feed has gathered, or a heartbeat if one is due.
-  void speak(Feed& feed, Duration now, std::optional<Index> stopped_after);
+  void speak(Feed& feed, Duration now);
+  /// The stop, if the shard has reached it and all its work lies before that entry.
+  [[nodiscard]] std::optional<Tag> stop_before(Index index) const;
 
   /// Call before any feed is given an entry that it has not had.
   void bound_feeds_of_past_holders();
@@ -147,6 +149,8 @@ class Subscriptions {
   Index head_ = 1;                     // The next entry of the shared pass.
   std::map<std::uint32_t, std::set<ClientId>> holders_;  // By their seat's first port.
   std::map<ClientId, Index> past_holders_;  // With the last entry that may have a message for each.
+  std::optional<Index> stopped_after_;      // As of the last poll,
+  std::optional<Tag> stop_at_head_;         // and what the feeds in step were told then.
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
 
