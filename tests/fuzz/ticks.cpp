@@ -34,6 +34,7 @@ class EchoingNode {
     line_.receive(opened.value().body, now_, [this](ByteView frame) {
       invariant(!frame.empty() && frame.size() <= max_frame_bytes, "frames have limits");
       line_.set_receipt(++frames_, now_);
+      if (frames_ % 4 == 1) return line_.send_with_tick(frame);
       line_.send(frame,
                  frames_ % 4 == 0 ? net::as_soon_as_may_be : now_ + std::chrono::milliseconds{frames_});
     });

@@ -34,6 +34,9 @@ void Radio::on_worker_frame(const std::optional<ByteView>& frame) {
     if (ends_[vehicle].is_open) handler_(std::nullopt);
   } else if (protocol::is_of_kind(*frame, protocol::receipt_kind)) {
     line.set_receipt(protocol::saved_in(*frame), now() + 50ms);
+  } else if (protocol::is_of_kind(*frame,
+                                  boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value)) {
+    line.send_with_tick(*frame);
   } else {
     line.send(*frame,
               protocol::is_of_kind(*frame, protocol::commands_kind) ? now() + 30ms : net::as_soon_as_may_be);

@@ -12,6 +12,8 @@ constexpr std::size_t most_pieces = 64;
 constexpr unsigned ticks_for_prompt_ack = most_pieces / 4;
 /// Long enough to meet the next tick back, even if one is left out.
 constexpr Duration ack_wait = 25ms;
+/// Commands leave unevenly. It is under the silence at which a client begins to worry.
+constexpr Duration longest_gap_in_ticks = 20ms;
 constexpr Duration hurried_ack_wait = 1ms;
 constexpr Duration longest_probe_wait = 200ms;
 /// One tick may take that much longer than another, since both ends let packets gather.
@@ -26,14 +28,21 @@ constexpr std::size_t least_piece_bytes = 64;
 }  // namespace
 
 void Line::send(ByteView frame, Duration arrive_by) {
-  send_receipt();
-  outbound_.push(frame, nullptr);
+  push(frame, !is_at_node_ && arrive_by != as_soon_as_may_be ? fresh_sent_at_ + 8ms : Duration::min());
   if (arrive_by == as_soon_as_may_be) {
     hurried_end_ = outbound_.under_way().end + outbound_.unsent();
   } else {
     arrive_by_ = std::min(arrive_by_, arrive_by);
   }
-  if (has_fresh()) due_ = Duration::min();
+}
+
+void Line::send_with_tick(ByteView frame) { push(frame, fresh_sent_at_ + longest_gap_in_ticks); }
+
+void Line::push(ByteView frame, Duration send_by) {
+  send_receipt();
+  outbound_.push(frame, nullptr);
+  send_by_ = std::min(send_by_, send_by);
+  due_ = std::min(due_, fresh_due());
 }
 
 void Line::set_receipt(std::uint64_t through, Duration send_by) {
@@ -138,15 +147,18 @@ Duration Line::probe_at() const {
 }
 
 Duration Line::next_due() const {
-  if (asks_owed_ > 0 || has_fresh()) return Duration::min();
-  Duration due = std::min({ack_due_, ask_at_, receipt_due_, probe_at()});
+  if (asks_owed_ > 0) return Duration::min();
+  Duration due = std::min({fresh_due(), ack_due_, ask_at_, receipt_due_, probe_at()});
   for (const Piece& piece : pieces_)
     due = std::min(due, piece.owed > 0 ? Duration::min() : piece.last_chance);
   return due;
 }
 
 void Line::expire(Duration now) {
-  if (now >= receipt_due_) send_receipt();
+  if (now >= receipt_due_ || (now >= probe_at() && has_fresh())) {
+    send_receipt();
+    send_by_ = Duration::min();
+  }
   if (now >= ask_at_) {
     ask_at_ = forever;
     if (repairs_.take()) asks_owed_ = repairs_.is_ample() && repairs_.take() ? 2 : 1;
@@ -167,7 +179,7 @@ void Line::take_last_chance(Duration now) {
     if (neediest == nullptr || piece.tries < neediest->tries) neediest = &piece;
   }
   if (neediest == nullptr) return;
-  const auto tries_to_come = [&] { return std::max<unsigned>(neediest->owed, has_fresh() ? 1 : 0); };
+  const auto tries_to_come = [&] { return std::max<unsigned>(neediest->owed, now >= fresh_due() ? 1 : 0); };
   for (unsigned tries = 0; (tries = neediest->tries + tries_to_come()) < enough_tries;) {
     if ((tries > 1 && !guesses_.is_ample()) || !guesses_.take()) return;
     neediest->owed = tries_to_come() + 1;
@@ -177,12 +189,13 @@ void Line::take_last_chance(Duration now) {
 bool Line::write(Bytes& out, Duration now) {
   if (now < due_) return false;
   expire(now);
-  if (asks_owed_ == 0 && now < ack_due_ && !has_fresh() &&
+  if (asks_owed_ == 0 && now < ack_due_ && now < fresh_due() &&
       std::ranges::none_of(pieces_, [](const Piece& piece) { return piece.owed > 0; })) {
     due_ = next_due();
     return false;
   }
   send_receipt();
+  if (outbound_.unsent() > 0) send_by_ = Duration::min();  // What does not fit follows at once.
   stamp_ = std::max<Duration>(stamp_ + 1us, std::chrono::floor<std::chrono::microseconds>(now));
   TickHead head{.wants_ack = is_hurried() || probes_ > 0,
                 .asks = asks_owed_ > 0,
@@ -239,7 +252,8 @@ void Line::cut_fresh_piece(std::size_t room, Duration now) {
   if (const Duration crossing = answer_time() / 2;
       is_at_node_ && arrive_by_ != forever && arrive_by_ > now + crossing)
     piece.last_chance = std::max(arrive_by_ - crossing - turn_margin, now);
-  if (outbound_.unsent() == 0) arrive_by_ = forever;
+  fresh_sent_at_ = now;
+  if (outbound_.unsent() == 0) send_by_ = arrive_by_ = forever;
   if (left_to_double_ > 0) {
     --left_to_double_;
     piece.owed = 2;

@@ -26,6 +26,8 @@ class Line {
 
   /// The frame is not empty. After `arrive_by`, or if that is `forever`, nothing is spent on hurrying it.
   void send(ByteView frame, Duration arrive_by = as_soon_as_may_be);
+  /// While the line is ticking, this frame waits for the next tick.
+  void send_with_tick(ByteView frame);
   /// A count that only grows, so that only the latest need be told. It goes ahead of the next frame, or in
   /// the next tick, or else by itself at `send_by`.
   void set_receipt(std::uint64_t through, Duration send_by);
@@ -103,10 +105,12 @@ class Line {
   void plan_answer(const TickHead& head, bool has_news, Duration now);
   void earn();
 
+  void push(ByteView frame, Duration send_by);
   void send_receipt();
   void expire(Duration now);
   void take_last_chance(Duration now);
   [[nodiscard]] bool has_fresh() const;
+  [[nodiscard]] Duration fresh_due() const { return has_fresh() ? send_by_ : forever; }
   [[nodiscard]] bool is_hurried() const { return outbound_.under_way().begin < hurried_end_; }
   [[nodiscard]] Duration probe_at() const;
   [[nodiscard]] Duration next_due() const;
@@ -130,7 +134,9 @@ class Line {
   Duration stamp_{};
   Duration answered_at_{};
   Duration pieces_sent_at_{};
-  Duration arrive_by_ = forever;   // The earliest of the unsent frames.
+  Duration fresh_sent_at_{};
+  Duration send_by_ = forever;  // These two are the earliest of the unsent frames.
+  Duration arrive_by_ = forever;
   std::uint64_t hurried_end_ = 0;  // Of the last frame that is to arrive as soon as may be.
   std::uint64_t own_receipt_ = 0;
   Duration receipt_due_ = forever;

@@ -47,10 +47,14 @@ class LineEnds : public testing::Test {
   Duration up_to(Duration most) { return Duration{random_() % (most.count() + 1)}; }
   bool happens(double chance) { return chance > 0 && std::bernoulli_distribution{chance}(random_); }
 
-  static void send(End& end, std::size_t size, Duration arrive_by) {
+  static Bytes next_frame(End& end, std::size_t size, Duration arrive_by = forever) {
     Bytes frame = to_bytes(Label{end.sent, static_cast<std::uint32_t>(size), arrive_by});
     frame.resize(size, static_cast<std::uint8_t>(end.sent++));
-    end.line.send(frame, arrive_by);
+    return frame;
+  }
+
+  static void send(End& end, std::size_t size, Duration arrive_by) {
+    end.line.send(next_frame(end, size, arrive_by), arrive_by);
   }
 
   void take(End& end, ByteView frame) const {
@@ -262,6 +266,25 @@ TEST_F(LineEnds, AReceiptWaitsForATickThatGoesAnywayButOnlyUntilItsTime) {
   EXPECT_EQ(node_.packets, 2U);
 }
 
+TEST_F(LineEnds, AFrameWaitsForTheNextTickOnlyWhileTheLineIsTicking) {
+  const auto answer_ping = [this] { node_.line.send_with_tick(next_frame(node_, 100)); };
+  answer_ping();
+  run_for(1ms);
+  EXPECT_EQ(node_.packets, 1U);
+
+  answer_ping();
+  run_for(9ms);
+  send(node_, 44, forever);
+  run_for(5ms);
+  EXPECT_EQ(node_.packets, 2U);
+  EXPECT_EQ(vehicle_.got, 3U);
+
+  answer_ping();
+  run_for(20ms);
+  EXPECT_EQ(node_.packets, 3U);
+  EXPECT_EQ(vehicle_.got, 4U);
+}
+
 TEST_F(LineEnds, InADeadSpotItProbesSeldomAndAfterwardsCatchesUpAtOnce) {
   drive(100);
   radio_.loss = 1;
@@ -336,6 +359,7 @@ TEST_F(LineEnds, AnyFramesArriveOnceAndInOrderWhateverTheRadioDoes) {
            : happens(0.2) ? forever
                           : now_ + up_to(50ms) - 5ms);
       if (happens(0.3)) node_.line.set_receipt(node_.got, now_ + up_to(50ms));
+      if (happens(0.2)) end.line.send_with_tick(next_frame(end, sizeof(Label) + random_() % 2000));
       if (happens(0.01)) end.line.double_next_ticks();
       end.is_paused = happens(0.05);
       run_for(up_to(12ms));

@@ -404,7 +404,7 @@ void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body, Dura
   Call* const call = call_with(word.call);
   if (call == nullptr) {
     if (word.word == CallWord::frame && slot_of_call(word.call) == no_call_slot)
-      on_ping_answered(word.call, body, now);
+      on_ping_answered(word.call, body);
     return;
   }
   // A worker closes only a call that it has refused, so no frame is overtaken.
@@ -430,7 +430,7 @@ void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body, Dura
   }
 }
 
-void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body, Duration now) {
+void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
   const auto asked = std::ranges::find(pingers_, pinger, [](const auto& each) { return each.second.call; });
   if (asked == pingers_.end()) return;
   note_time(body);
@@ -438,7 +438,7 @@ void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body, Duratio
     Call* const call = call_with(asker);
     if (call == nullptr) continue;
     call->has_pinged = false;
-    send(*call, body, call->deadline ? now + unawaited_within : as_soon_as_may_be);
+    send(*call, body, call->deadline ? std::nullopt : std::optional{as_soon_as_may_be});
   }
 }
 
@@ -485,11 +485,11 @@ void EdgeThread::send(Client& client, CallHead head, ByteView body) {
   stir(client);
 }
 
-void EdgeThread::send(Call& call, ByteView frame, Duration arrive_by) {
+void EdgeThread::send(Call& call, ByteView frame, std::optional<Duration> arrive_by) {
   if (!call.line) return send(*call.client, {call.number}, frame);
   if (call.client->held > max_unsent_bytes) return disconnect(*call.client, does_not_read);
   prefetch(call.client->lapsed);
-  call.line->send(frame, arrive_by);
+  arrive_by ? call.line->send(frame, *arrive_by) : call.line->send_with_tick(frame);
   count_held(*call.client, call.counted_held, call.line->held());
   stir(call);
 }

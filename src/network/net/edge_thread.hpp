@@ -140,11 +140,12 @@ class EdgeThread {
   Duration ask_pings(Duration now);
   void on_worker_words(const CallBatch& batch, Duration now);
   void on_worker_word(const CallBatch::Word& word, ByteView body, Duration now);
-  void on_ping_answered(shard::ClientId pinger, ByteView body, Duration now);
+  void on_ping_answered(shard::ClientId pinger, ByteView body);
   /// `part` is what has been counted so far of something that now holds that many bytes for the client.
   void count_held(Client& client, std::size_t& part, std::size_t bytes);
   void send(Client& client, CallHead head, ByteView body);
-  void send(Call& call, ByteView frame, Duration arrive_by);
+  /// Without `arrive_by`, it waits for the next tick of a line.
+  void send(Call& call, ByteView frame, std::optional<Duration> arrive_by);
   [[nodiscard]] Duration arrival_for(const Call& call, ByteView frame, Duration now) const;
   void note_time(ByteView reply);
 
