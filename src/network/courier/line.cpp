@@ -28,7 +28,7 @@ constexpr std::size_t least_piece_bytes = 64;
 }  // namespace
 
 void Line::send(ByteView frame, Duration arrive_by) {
-  push(frame, !is_at_node_ && arrive_by != as_soon_as_may_be ? fresh_sent_at_ + 8ms : Duration::min());
+  push(frame, Duration::min());
   if (arrive_by == as_soon_as_may_be) {
     hurried_end_ = outbound_.under_way().end + outbound_.unsent();
   } else {
