@@ -7,19 +7,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// As shares of the time.
+struct Weather {
+  double working = 1;
+  double kept_waiting = 0;
+  double normal_waits = 0;
+  double idle = 0;
+};
+
+constexpr Weather full_host{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 1};
+constexpr Weather shared_evenly{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.1};
+
 class Governing : public testing::Test {
  protected:
-  /// As shares of the time.
-  struct Weather {
-    double working = 1;
-    double kept_waiting = 0;
-    double normal_waits = 0;
-    double idle = 0;
-  };
-
-  static constexpr Weather full_host{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 1};
-  static constexpr Weather shared_evenly{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.1};
-
   Governor make() {
     return Governor{{[this] { return normal_waited_; }, [this] { return kept_; }, [this] { return idle_; }}};
   }
