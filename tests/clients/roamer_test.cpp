@@ -226,6 +226,10 @@ TEST_F(Roaming, AVehicleWhoseRadioIsTooSlowMakesTheStatusUnhealthyAndIsNamed) {
     Program& status = command({"status"});
     EXPECT_NE(status.exit_code(), 0);
     EXPECT_THAT(status.out(), HasSubstr("AGV-1"));
+    await("an account of where they lose their time", [&] {
+      Program& why = command({"why", "AGV-1", "--json"});
+      return why.exit_code() == 2 && why.out().find("downlink_ns") != std::string::npos;
+    });
   });
 }
 

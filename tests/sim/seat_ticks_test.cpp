@@ -194,5 +194,28 @@ TEST_F(SeatTicks, TheStatusHasWhatAHolderReportsUntilThatIsTwoSecondsOld) {
   EXPECT_THAT(fleet().starved, testing::IsEmpty());
 }
 
+TEST_F(SeatTicks, TheAgeOfTheSlowestCommandIsDividedIntoItsStages) {
+  Holder& holder = sign_on();
+  subscribe(holder, std::nullopt);
+  const auto slowest = [&] {
+    zone_.request(holder.call, protocol::TellCommands{{.late = 1, .worst_age = 300ms}});
+    const auto answer = zone_.ask(zone_.find("pose[0]").shard, protocol::GetFleet{});
+    return std::get<protocol::Fleet>(answer.value()).posts.at(0).slowest.value();
+  };
+  auto drive_for = [&, number = std::uint64_t{0}](Duration span) mutable {
+    for (const Time end = zone_.now() + span; zone_.now() < end; zone_.run_for(50ms))
+      send_pose(holder, ++number, holder.seat.since.time);
+  };
+  drive_for(2s);
+  const protocol::Stages calm = slowest();
+  EXPECT_EQ(calm.uplink, 0ms);  // Its readings are early.
+  EXPECT_LT(calm.wait + calm.commit, 20ms);
+  EXPECT_EQ(calm.wait + calm.commit + calm.downlink, 300ms);
+
+  zone_.host(0).fastest_sync = zone_.host(0).slowest_sync = 100ms;
+  drive_for(500ms);
+  EXPECT_GE(slowest().commit, 100ms);
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -41,6 +41,14 @@ struct TellCommands {
   CommandCounts since_last;
 };
 
+/// Where a command spent the time from its tag until its vehicle had it.
+struct Stages {
+  Duration uplink{};  // Until the vehicle's own readings had come.
+  Duration wait{};    // For other inputs and for its thread, until its entry was sealed.
+  Duration commit{};  // Until the leader sent it.
+  Duration downlink{};
+};
+
 /// A seat or a port of one vehicle. For one that has given up its seat, it is the pool.
 struct Post {
   std::string vehicle;
@@ -52,6 +60,7 @@ struct Post {
   std::optional<Duration> clock_ahead;    // As its client last said.
   std::optional<Duration> command_age;    // Of the last message that it was sent.
   std::optional<CommandCounts> commands;  // As a roamer has reported in the last two seconds.
+  std::optional<Stages> slowest;          // Of those commands.
 };
 
 /// The sum of a shard's posts.

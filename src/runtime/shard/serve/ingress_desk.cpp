@@ -186,7 +186,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   forget(client);
   Connection& connection = connections_[client] = {request.name, request.holder};
   connection.was_first_to_resume = unresumed_.erase(request.holder) > 0;
-  connection.caller = {permit.name, request.name.starts_with(driver_session(""))};
+  connection.caller = {.certificate = permit.name, .is_driver = request.name.starts_with(driver_session(""))};
   for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
     if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))
       connection.unsaved.push_back(port);
@@ -485,6 +485,8 @@ void IngressDesk::publish(ClientId client, protocol::Items items, const protocol
       ports.back().add(count);
     }
   }
+  if (saved.last_tag != Tag{} && items.are_readings())
+    connection->caller.readings.add({.tag = saved.last_tag.time, .ended = engine_.now()});
   if (saved.through != before.saved) record_saved(before, saved.through, ports, std::move(traces));
   if (!refusal || saved.through >= first_number) {
     items.are_readings() ? confirm_readings(client, saved.through) : confirm_after_commit(client, saved);

@@ -11,6 +11,7 @@
 #include "protocol/seat_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
 #include "shard/serve/command_window.hpp"
+#include "shard/serve/slowest_of_late.hpp"
 
 namespace tw::shard {
 
@@ -21,6 +22,7 @@ class IngressDesk {
   static constexpr std::size_t max_shards_listed = 4096;
 
   struct Caller {
+    SlowestOfLate readings;
     std::string certificate;
     bool is_driver = false;
     std::optional<Duration> clock_ahead;

@@ -16,9 +16,11 @@ constexpr std::size_t posts_told = 32;
 
 RollCall::RollCall(const LeaderParts& parts, const IngressDesk& ingress, const Subscriptions& subscriptions)
     : parts_(parts), ingress_(ingress) {
-  for (const auto& [seat, certificate, tag] : subscriptions.last_sent()) {
+  for (const auto& [seat, certificate, tag, slowest] : subscriptions.last_sent()) {
     Time& latest = seat != none ? commands_by_seat_[seat] : commands_by_certificate_[certificate];
     latest = std::max(latest, tag);
+    if (const std::optional<Passage> command = slowest->at(now_); command && seat != none)
+      slowest_by_seat_[seat] = *command;
   }
   commands_by_certificate_.erase("");
   for (std::uint32_t port = 0; port < parts.spec.federates.size(); ++port) {
@@ -85,6 +87,19 @@ std::string_view RollCall::vehicle_of(const Seen& seen) const {
   return port.keyed() ? key_of(port.name) : port.name;
 }
 
+/// The slowest reading and the oldest command that the vehicle got stand in for those of this command.
+std::optional<protocol::Stages> RollCall::stages_of_slowest(const Seen& seen) const {
+  const auto found = slowest_by_seat_.find(seen.port);
+  if (found == slowest_by_seat_.end() || !seen.commands) return std::nullopt;
+  const Passage& command = found->second;
+  const Duration until_sent = std::max(command.took(), Duration{});
+  const Duration until_sealed = std::clamp(command.sealed - command.tag, Duration{}, until_sent);
+  const std::optional<Passage> reading = seen.caller->readings.at(now_);
+  const Duration uplink = reading ? std::clamp(reading->took(), Duration{}, until_sealed) : until_sealed;
+  return protocol::Stages{uplink, until_sealed - uplink, until_sent - until_sealed,
+                          std::clamp(seen.commands->worst_age, until_sent, forever / 2) - until_sent};
+}
+
 protocol::Post RollCall::describe(const Seen& seen) const {
   const FederateSpec& port = parts_.spec.federates[seen.port];
   const history::Absence* bar = parts_.tables.absences.bar_on(port.name);
@@ -96,7 +111,8 @@ protocol::Post RollCall::describe(const Seen& seen) const {
           .forced_by = bar != nullptr ? bar->by : "",
           .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
           .command_age = seen.command_age,
-          .commands = seen.commands};
+          .commands = seen.commands,
+ .slowest = stages_of_slowest(seen)};
 }
 
 protocol::Fleet RollCall::all() const {

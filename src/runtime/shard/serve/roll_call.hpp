@@ -30,12 +30,14 @@ class RollCall {
   void look_at(std::span<const std::uint32_t> ports);
   void look_at_vacant(std::uint32_t port);
   [[nodiscard]] std::string_view vehicle_of(const Seen& seen) const;
+  [[nodiscard]] std::optional<protocol::Stages> stages_of_slowest(const Seen& seen) const;
   [[nodiscard]] protocol::Post describe(const Seen& seen) const;
 
   const LeaderParts& parts_;
   const IngressDesk& ingress_;
   Time now_ = parts_.copy.clock.local();
   std::map<std::uint32_t, Time> commands_by_seat_;  // By its first port.
+  std::map<std::uint32_t, Passage> slowest_by_seat_;
   std::map<std::string_view, Time> commands_by_certificate_;
   std::vector<Seen> seen_;
 };

@@ -36,6 +36,8 @@ const SeatExcerpts::Excerpt* SeatExcerpts::of(Index index, std::uint64_t& scanne
   scanned += entry->payload->size();
   while (bytes_ > most_excerpt_bytes) bytes_ -= size_of(excerpts_.extract(excerpts_.begin()).mapped());
   Excerpt& excerpt = excerpts_[index];
+  ByteView batch = *entry->payload;
+  excerpt.sealed = history::take_header(batch).sealed;
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     if (!kept_[emit.channel]) return;
     excerpt.messages.push_back(

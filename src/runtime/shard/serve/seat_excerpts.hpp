@@ -26,6 +26,7 @@ class SeatExcerpts {
 
     std::vector<Message> messages;
     Bytes payloads;
+    Time sealed{};
   };
 
   SeatExcerpts(const ShardSpec& spec, storage::Log& log)

@@ -254,6 +254,7 @@ bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t
         continue;
       feed.unsent.add(each.channel, each.tag, excerpt->payload_of(each), {cursor.index, taken});
       feed.last_tag = each.tag.time;
+      feed.slowest.add({each.tag.time, excerpt->sealed, parts_.engine.now()});
       walked += cache_line_bytes + each.size;
     }
   }
@@ -374,6 +375,8 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   // Copies count as well, or many subscribers to the same outputs would multiply the work of a poll.
   std::size_t bytes = entry->payload->size();
   find_wanted(*entry->payload);
+  ByteView batch = *entry->payload;
+  const Time sealed = wanted_.empty() ? Time{} : history::take_header(batch).sealed;
   for (std::size_t position = 0; position < wanted_.size(); ++position) {
     fetch_readers_of(position + feeds_fetched_ahead);
     const history::Emit& emit = wanted_[position];
@@ -384,6 +387,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
       if (feed->unsent.empty()) gathering_.push_back(feed);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       feed->last_tag = emit.tag.time;
+      feed->slowest.add({emit.tag.time, sealed, parts_.engine.now()});
       bytes += emit.payload.size();
     }
   }
@@ -397,7 +401,7 @@ std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
   std::vector<LastSent> all;
   for (const auto& [client, feed] : feeds_) {
     if (feed.last_tag != Time::min() && feed.until == Tag::never())
-      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag});
+      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag, &feed.slowest});
   }
   return all;
 }

@@ -11,6 +11,7 @@
 #include "shard/serve/feed_writer.hpp"
 #include "shard/serve/recall.hpp"
 #include "shard/serve/seat_excerpts.hpp"
+#include "shard/serve/slowest_of_late.hpp"
 
 namespace tw::shard {
 
@@ -38,6 +39,7 @@ class Subscriptions {
     std::uint32_t seat = none;  // Its first port, if the feed is a holder's.
     std::string_view certificate;
     Time tag{};
+    const SlowestOfLate* slowest = nullptr;
   };
   /// Of each feed that has had a message.
   [[nodiscard]] std::vector<LastSent> last_sent() const;
@@ -66,6 +68,7 @@ class Subscriptions {
     /// After a change, a durable subscriber may be further in some outputs than in others.
     std::map<Channel, Index> later_starts;
     Time last_tag = Time::min();
+    SlowestOfLate slowest;
     std::string certificate;
 
     [[nodiscard]] bool covers(Channel channel, Tag tag, Index index) const {
