@@ -12,7 +12,7 @@ GovernedPriority::GovernedPriority()
                  time_kept_waiting, idle_time}) {}
 
 bool GovernedPriority::raise() {
-  was_granted_ = is_raised_ = set_priority(Priority::worker);
+  was_granted_ = set_priority(Priority::worker);
   try {
     if (was_granted_ && !canary_) canary_.emplace();
   } catch (const std::system_error&) {
@@ -23,9 +23,7 @@ bool GovernedPriority::raise() {
 
 void GovernedPriority::account(Duration working, Duration sleeping) {
   if (!was_granted_) return;
-  const auto [realtime, rest] = governor_.account(working, sleeping, read_clock(CLOCK_MONOTONIC));
-  if (std::exchange(is_raised_, realtime) != realtime)
-    set_priority(realtime ? Priority::worker : Priority::normal);
+  const Duration rest = governor_.account(working, sleeping, read_clock(CLOCK_MONOTONIC));
   if (rest == Duration{}) return;
   const auto end = std::chrono::steady_clock::now() + rest;
   std::this_thread::sleep_for(rest);

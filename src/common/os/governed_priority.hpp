@@ -8,7 +8,7 @@
 
 namespace tw::os {
 
-/// One thread's priority, which is a worker's for as long as a Governor allows. Use it on that thread.
+/// One thread's real-time priority, and the rests that a Governor orders. Use it on that thread.
 class GovernedPriority {
  public:
   GovernedPriority();
@@ -19,14 +19,12 @@ class GovernedPriority {
 
   /// Accounts for one round of the loop, and may rest.
   void account(Duration working, Duration sleeping);
-  /// Whether it has had to step down.
-  [[nodiscard]] bool is_host_full() const { return was_granted_ && !is_raised_; }
+  [[nodiscard]] bool is_host_full() const { return governor_.is_host_full(); }
 
  private:
   std::optional<Canary> canary_;
   Governor governor_;
   bool was_granted_ = false;
-  bool is_raised_ = false;
 };
 
 }  // namespace tw::os

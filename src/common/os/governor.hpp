@@ -7,12 +7,12 @@
 
 namespace tw::os {
 
-/// Decides when a thread may have real-time priority. That puts it ahead of normal threads, which take calls,
-/// run bulk shards, see a stop through, and hold locks that it needs. So it must not starve them.
+/// Decides when a real-time thread rests, so that it does not starve the normal ones. Those take calls, run
+/// bulk shards, see a stop through, and hold locks that it needs.
 ///
-/// Many threads can fill a host though each of them sleeps often, and one that stepped down alone would be
-/// starved in its turn. So all judge by the same periods of the host's clock, and step down and return
-/// together.
+/// Many threads can fill a host though each of them sleeps often. Whatever one gave up alone, the others would
+/// take. So they all rest at the same moments of the host's clock, in a *gap* that widens while normal threads
+/// starve.
 class Governor {
  public:
   struct Host {
@@ -23,17 +23,15 @@ class Governor {
     /// As `idle_time`.
     std::function<Duration()> idle_time;
   };
-  struct Verdict {
-    bool realtime = true;
-    Duration rest{};  // To be taken now.
-  };
 
   explicit Governor(Host host) : host_(std::move(host)) {}
 
-  /// Accounts for one round of the thread's loop, which has ended at the monotonic time `now`.
-  Verdict account(Duration working, Duration sleeping, Duration now);
+  /// Accounts for one round of the thread's loop, whose sleep has ended at the monotonic time `now`. Returns
+  /// the rest that is to be taken before the next.
+  Duration account(Duration working, Duration sleeping, Duration now);
   /// A rest took that much longer than it was to.
   void credit(Duration overslept) { owed_rest_ -= overslept; }
+  [[nodiscard]] bool is_host_full() const { return gap_ > Duration{}; }
 
  private:
   /// Running totals.
@@ -42,18 +40,17 @@ class Governor {
     Duration sleeping{};
     Duration normal_waited{};
     Duration kept_waiting{};
-    Duration idle{};
+    Duration idle{};  // It is brought up to date only while normal threads starve.
   };
 
-  void end_period(Duration now);
+  void review(Duration now);
 
   Host host_;
   Sums sums_;
-  Sums at_period_start_;
+  Sums at_review_;
   Duration worked_since_look_{};
   Duration owed_rest_{};
-  int starved_periods_ = 0;
-  bool realtime_ = true;
+  Duration gap_{};
 };
 
 }  // namespace tw::os
