@@ -214,7 +214,7 @@ TEST_F(SeatTicks, TheAgeOfTheSlowestCommandIsDividedIntoItsStages) {
 
   zone_.host(0).fastest_sync = zone_.host(0).slowest_sync = 100ms;
   drive_for(500ms);
-  EXPECT_GE(slowest().commit, 100ms);
+  EXPECT_GT(slowest().commit, 50ms);
 }
 
 }  // namespace

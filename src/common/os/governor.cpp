@@ -49,7 +49,9 @@ void Governor::review(Duration now) {
   // Only other real-time threads can keep it waiting. If they do not, normal threads wait for each other.
   const bool is_to_blame = sums_.kept_waiting - at_review_.kept_waiting > elapsed / 8 ||
                            sums_.sleeping - at_review_.sleeping < elapsed / 20;
-  const bool do_others_wait = is_to_blame && sums_.normal_waited - at_review_.normal_waited > elapsed / 2;
+  // A thread that only wakes is served long before those that have work to do.
+  const Duration bearable_wait = elapsed / (is_host_full() ? 16 : 2);
+  const bool do_others_wait = is_to_blame && sums_.normal_waited - at_review_.normal_waited > bearable_wait;
   if (do_others_wait) sums_.idle = host_.idle_time();
   // If processors stand idle, they only wait for the next gap, which is wider than they need.
   const bool is_starving = do_others_wait && sums_.idle - at_review_.idle < elapsed / 32;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 namespace tw::os {
 namespace {
 
@@ -15,8 +17,8 @@ struct Weather {
   double idle = 0;
 };
 
+constexpr Weather calm{.working = 0.2};
 constexpr Weather full_host{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 1};
-constexpr Weather shared_evenly{.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.1};
 
 class Governing : public testing::Test {
  protected:
@@ -24,69 +26,82 @@ class Governing : public testing::Test {
     return Governor{{[this] { return normal_waited_; }, [this] { return kept_; }, [this] { return idle_; }}};
   }
 
-  /// Rounds of a millisecond. Returns for how long the thread had real-time priority.
-  Duration run(Governor& governor, Duration span, Weather weather) {
-    const auto part = [](double share) { return std::chrono::duration_cast<Duration>(1000us * share); };
-    Duration raised{};
+  /// Takes rounds of half a millisecond, and their rests. Returns the share of the time that it rested.
+  double run(Duration span, Weather weather) {
+    constexpr Duration round = 500us;
+    const auto part = [](Duration time, double share) { return std::chrono::duration_cast<Duration>(time * share); };
+    Duration rested{};
     for (const Duration end = now_ + span; now_ < end;) {
-      now_ += 1ms;
-      kept_ += part(weather.kept_waiting);
-      normal_waited_ += part(weather.normal_waits);
-      idle_ += part(weather.idle);
-      if (governor.account(part(weather.working), 1ms - part(weather.working), now_).realtime) raised += 1ms;
+      const Duration working = part(round, weather.working);
+      const Duration rest = governor_.account(working, round - working, now_);
+      if (rest > round) long_rests_ended_.push_back(now_ + rest);
+      rested += rest;
+      now_ += rest + round;
+      kept_ += part(round, weather.kept_waiting);
+      normal_waited_ += part(rest + round, weather.normal_waits);
+      idle_ += part(rest + round, weather.idle);
     }
-    return raised;
+    return std::chrono::duration<double>{rested} / span;
   }
 
   Duration now_ = 1h;
   Duration kept_ = 1min;
   Duration normal_waited_{};
   Duration idle_ = 30min;
+  std::vector<Duration> long_rests_ended_;
+  Governor governor_ = make();
 };
 
-TEST_F(Governing, AWorkerThatNeverSleepsKeepsItsPriorityWhileNormalThreadsRun) {
-  Governor governor = make();
-  EXPECT_EQ(run(governor, 10s, {.normal_waits = 0.3}), 10s);
-  EXPECT_EQ(run(governor, 10s, shared_evenly), 10s);
+TEST_F(Governing, AWorkerThatNeverSleepsRestsLittleWhileNormalThreadsRun) {
+  EXPECT_LT(run(10s, {.normal_waits = 0.3}), 0.065);
+  EXPECT_EQ(run(10s, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.3}), 0);
+  EXPECT_FALSE(governor_.is_host_full());
 }
 
-TEST_F(Governing, OneThatStarvesThemStepsDownUntilProcessorsAreIdle) {
-  Governor governor = make();
-  EXPECT_EQ(run(governor, 2s, {.normal_waits = 1}), 399ms);
-  EXPECT_EQ(run(governor, 1s, {.idle = 0.05}), 0s);
-  EXPECT_EQ(run(governor, 1s, {.idle = 0.1}), 801ms);
+TEST_F(Governing, OneThatStarvesThemYieldsMoreAndMoreAndStopsWithinTwoSecondsOfTheCause) {
+  for (const Weather weather : {Weather{.normal_waits = 1}, full_host}) {
+    EXPECT_LT(run(1s, weather), 0.07);
+    EXPECT_TRUE(governor_.is_host_full());
+    run(5s, weather);
+    EXPECT_NEAR(run(10s, weather), 0.3, 0.02);
+    run(1500ms, calm);
+    EXPECT_FALSE(governor_.is_host_full());
+    EXPECT_EQ(run(1s, calm), 0);
+  }
 }
 
-TEST_F(Governing, ThreadsThatFillTheHostBetweenThemStepDownTogetherThoughEachSleeps) {
-  for (const Duration started : {0ms, 70ms, 190ms}) {
-    Governor governor = make();
+TEST_F(Governing, OnceTheHostIsFullAShorterWaitKeepsTheGapOpen) {
+  run(1s, full_host);
+  run(5s, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.3});
+  EXPECT_NEAR(run(1s, full_host), 0.3, 0.02);
+}
+
+TEST_F(Governing, ThreadsThatFillTheHostBetweenThemRestAtTheSameMoments) {
+  std::vector<std::vector<Duration>> of_each;
+  for (const Duration started : {0us, 70'300us, 191'100us}) {
+    governor_ = make();
     now_ = 1h + started;
-    run(governor, 1s - started, {.working = 0.2});
-    EXPECT_EQ(run(governor, 2s, full_host), 399ms);
+    run(6010ms - started, full_host);
+    long_rests_ended_.clear();
+    run(1s, full_host);
+    of_each.push_back(long_rests_ended_);
   }
+  EXPECT_EQ(of_each[0].size(), 25U);
+  EXPECT_EQ(of_each, std::vector(3, of_each[0]));
 }
 
-TEST_F(Governing, NormalThreadsThatWaitForEachOtherOrOnlyForAMomentAreNotStarvedByIt) {
-  Governor governor = make();
-  EXPECT_EQ(run(governor, 10s, {.working = 0.8, .kept_waiting = 0.05, .normal_waits = 1}), 10s);
-  for (int hiccup = 0; hiccup < 10; ++hiccup) {
-    EXPECT_EQ(run(governor, 280ms, full_host), 280ms);
-    EXPECT_EQ(run(governor, 720ms, shared_evenly), 720ms);
-  }
-}
-
-TEST_F(Governing, BesideABatchJobItReturnsThoughNoProcessorIsIdle) {
-  Governor governor = make();
-  run(governor, 1s, full_host);
-  EXPECT_EQ(run(governor, 10s, {.working = 0.2, .normal_waits = 0.1}), 6001ms);
+TEST_F(Governing, NormalThreadsThatWaitForEachOtherOrBesideIdleProcessorsAreNotStarvedByIt) {
+  EXPECT_EQ(run(10s, {.working = 0.8, .kept_waiting = 0.05, .normal_waits = 1}), 0);
+  run(10s, full_host);
+  run(1500ms, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 1, .idle = 0.1});
+  EXPECT_FALSE(governor_.is_host_full());
 }
 
 TEST_F(Governing, ShortRestsKeepItUnderTheKernelsLimit) {
-  Governor governor = make();
-  EXPECT_EQ(governor.account(0ms, 1s, now_).rest, 0ms);
+  EXPECT_EQ(governor_.account(0ms, 1s, now_), 0ms);
   Duration rested{};
   for (Duration worked{}; worked < 950ms; worked += 200us) {
-    const Duration rest = governor.account(200us, 0ms, now_ + worked).rest;
+    const Duration rest = governor_.account(200us, 0ms, now_ + worked);
     ASSERT_LE(rest, worked < 50ms ? 0us : 300us);
     rested += rest;
   }
@@ -95,12 +110,11 @@ TEST_F(Governing, ShortRestsKeepItUnderTheKernelsLimit) {
 }
 
 TEST_F(Governing, RestsThatEndLateAreFewer) {
-  Governor governor = make();
   Duration rested{};
   for (Duration worked{}; worked < 950ms; worked += 200us) {
-    const Duration rest = governor.account(200us, 0ms, now_ + worked).rest;
+    const Duration rest = governor_.account(200us, 0ms, now_ + worked);
     if (rest == 0us) continue;
-    governor.credit(150us);
+    governor_.credit(150us);
     rested += rest + 150us;
   }
   EXPECT_GT(rested, 50ms);

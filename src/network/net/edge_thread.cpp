@@ -117,8 +117,9 @@ void EdgeThread::run(bool realtime) {
       const Duration gathering = stands_in ? longest_gathering : gathering_for(clients_.size());
       std::this_thread::sleep_for(woke + gathering - now);
     }
-    const Duration worked = now - std::exchange(woke, monotonic());
-    priority.account(worked, woke - now);
+    const Duration worked = now - woke;
+    priority.account(worked, monotonic() - now);
+    woke = monotonic();
     turns_.account(worked, woke - now);
   }
   turns_.give_all_back();

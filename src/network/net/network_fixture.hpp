@@ -76,18 +76,28 @@ struct TestNode : Receiver {
   EventLoop loop;
   Transport transport{loop, station, 0, *this, one_flow};
   Listener listener;
+  Udp::socket udp_port{loop.io()};  // As a real node's edge holds it.
 };
 
 class Network : public testing::Test {
  protected:
   Network() {
-    for (NodeId id = 0; id < nodes_.size(); ++id) {
-      cluster_.nodes.push_back({fmt::format("n{}", id), "127.0.0.1", nodes_[id].emplace(id).listener.port()});
-    }
+    for (NodeId id = 0; id < nodes_.size(); ++id)
+      cluster_.nodes.push_back({fmt::format("n{}", id), "127.0.0.1", start(id)});
     for (auto& node : nodes_) node->station.nodes.set(NodeMap{cluster_});
   }
 
   TestNode& node(NodeId id) { return *nodes_[id]; }
+
+  /// Returns its port. If another program had that for UDP, the node's links would stay on TCP.
+  std::uint16_t start(NodeId id) {
+    for (ErrorCode taken;;) {
+      TestNode& fresh = nodes_[id].emplace(id);
+      open_shared(fresh.udp_port, fresh.listener.address().address());
+      fresh.udp_port.bind({fresh.listener.address().address(), fresh.listener.port()}, taken);
+      if (!taken) return fresh.listener.port();
+    }
+  }
 
   void misdirect(NodeId caller, NodeId called, std::uint16_t port) {
     Cluster believed = cluster_;
@@ -96,8 +106,7 @@ class Network : public testing::Test {
   }
 
   void restart(NodeId id) {
-    nodes_[id].emplace(id);
-    cluster_.nodes[id].port = node(id).listener.port();
+    cluster_.nodes[id].port = start(id);
     node(id).station.nodes.set(NodeMap{cluster_});
   }
 

@@ -90,7 +90,6 @@ class Middleman {
   using Udp = asio::ip::udp;
 
   explicit Middleman(std::uint16_t target) : target_(target) {
-    for (Udp::socket& socket : udp_) socket.set_option(Udp::socket::reuse_address{true});
     bind_twin(acceptor_, udp_[0]);
     acceptor_.non_blocking(true);
   }
@@ -99,7 +98,8 @@ class Middleman {
 
   /// Passes on what has come. `meddle` says which datagrams go on in place of each.
   void relay(const std::function<std::vector<Bytes>(Bytes)>& meddle) {
-    if (!tcp_[0].is_open() && !accept()) return;
+    accept();
+    if (!tcp_[0].is_open()) return;
     for (const int side : {0, 1}) {
       Bytes bytes(tcp_[side].available());
       if (!bytes.empty())
@@ -115,13 +115,18 @@ class Middleman {
   }
 
  private:
-  bool accept() {
-    ErrorCode nobody;
-    acceptor_.accept(tcp_[0], nobody);
-    if (nobody) return false;
+  /// A node calls again if the port that TCP chose for it is taken for UDP, and so does this.
+  void accept() {
+    ErrorCode error;
+    Tcp::socket call = acceptor_.accept(error);
+    if (error) return;
+    tcp_[0] = std::move(call);
+    do {
+      tcp_[1] = Tcp::socket{io_, Tcp::endpoint{loopback_, 0}};
+      udp_[1] = Udp::socket{io_, Udp::v4()};
+      udp_[1].bind({loopback_, tcp_[1].local_endpoint().port()}, error);
+    } while (error);
     tcp_[1].connect({loopback_, target_});
-    udp_[1].bind({loopback_, tcp_[1].local_endpoint().port()});
-    return true;
   }
 
   std::uint16_t target_;

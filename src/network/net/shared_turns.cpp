@@ -22,6 +22,7 @@ SharedTurns::Outcome SharedTurns::take() {
     const Outcome its = other->turn_();
     all = {all.expects_more || its.expects_more, std::min(all.due, its.due)};
   }
+  ++turns_;
   useful_turns_ += all.expects_more ? 1 : 0;
   return all;
 }
@@ -35,7 +36,10 @@ void SharedTurns::account(Duration working, Duration sleeping) {
 void SharedTurns::review() {
   const Duration elapsed = std::exchange(elapsed_, {});
   const double load = std::chrono::duration<double>{std::exchange(working_, {})} / elapsed;
-  const bool is_steady = std::exchange(useful_turns_, 0) * longest_steady_turn >= elapsed;
+  // On a full host turns are few though each is useful, and more threads would only fill it further.
+  const bool is_steady =
+      useful_turns_ * longest_steady_turn >= elapsed || (stands_in() && 2 * useful_turns_ > turns_);
+  useful_turns_ = turns_ = 0;
   load_ = load;
   offers_after_ = std::max(Duration{}, offers_after_ - elapsed);
 

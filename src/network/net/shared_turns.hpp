@@ -45,6 +45,7 @@ class SharedTurns {
   // Since the last review.
   Duration working_{};
   Duration elapsed_{};
+  int turns_ = 0;
   int useful_turns_ = 0;
 
   Duration offers_after_{};  // What is left of the pause after it was too busy.

@@ -93,6 +93,15 @@ TEST_F(RowOfThreads, NoneGoesOnLookingOnceTheWorkHasEnded) {
   EXPECT_EQ(third.taken, 20);
 }
 
+TEST_F(RowOfThreads, OneThatIsKeptWaitingForAProcessorKeepsThem) {
+  ASSERT_NO_FATAL_FAILURE(leave_all_to_first());
+  for (int turn = 0; turn < 20; ++turn) {
+    first.turns.take();
+    first.turns.account(1ms, 5ms);
+  }
+  EXPECT_EQ(third.taken, 20);
+}
+
 TEST_F(RowOfThreads, TwoThatWouldNotFitOnOneStayApart) {
   second.work(40);
   first.work(40);
