@@ -25,7 +25,7 @@ struct Guard : Federate {
   }
 };
 
-constexpr std::string_view guards = R"(
+constexpr const char* guards = R"(
 ingress.pose = { count = 40, tags = "client" }
 federate.guard = { type = "Guard", count = 40, maxwait = "0ms" }
 pool.near = { federates = ["pose", "guard"] }
@@ -46,7 +46,7 @@ class SeatTicks : public testing::Test, public LogProbe {
     std::string refusal;
   };
 
-  SeatTicks() {
+  explicit SeatTicks(const std::string& file = guards) : zone_{file, catalog_of<Guard>(), 1, 1} {
     zone_.host(0).probe = this;
     zone_.start_all();
     zone_.run_until(1s);
@@ -106,7 +106,7 @@ class SeatTicks : public testing::Test, public LogProbe {
 
   std::map<Index, int> reads_;
   std::list<Holder> holders_;
-  Cluster zone_{guards, catalog_of<Guard>(), 1, 1};
+  Cluster zone_;
 };
 
 TEST_F(SeatTicks, ReadingsGetTheirReceiptsWithoutEntriesOfTheirOwn) {
@@ -215,6 +215,36 @@ TEST_F(SeatTicks, TheAgeOfTheSlowestCommandIsDividedIntoItsStages) {
   zone_.host(0).fastest_sync = zone_.host(0).slowest_sync = 100ms;
   drive_for(500ms);
   EXPECT_GT(slowest().commit, 50ms);
+}
+
+/// A subscriber that never comes keeps the log, whose old entries are thinned.
+class ThinnedSeatTicks : public SeatTicks {
+ protected:
+  ThinnedSeatTicks()
+      : SeatTicks{std::string{"retention.replay_window = '200ms'\nsubscriber.audit.from = 'guard.brake'\n"} +
+                  guards} {}
+};
+
+TEST_F(ThinnedSeatTicks, AHolderWithNoCursorBeginsWhereTheLogIsWholeAndNotAtAnOlderExcerpt) {
+  Holder& holder = sign_on();
+  const auto call_again = [&](std::optional<protocol::Cursor> cursor) {
+    zone_.disconnect(holder.call);
+    zone_.run_for(20ms);
+    call(holder);
+    subscribe(holder, cursor);
+    zone_.run_for(200ms);
+  };
+  call_again(std::nullopt);
+  const Index excerpted = holder.cursor.index;
+  const auto is_thin = [&](const storage::Entry& entry) { return entry.thin && entry.index > excerpted; };
+  while (std::ranges::none_of(zone_.history(zone_.find("pose[0]").shard), is_thin)) {
+    ASSERT_LT(zone_.now(), 60s);
+    call_again(holder.cursor);  // So the excerpts stay in use.
+  }
+  holder.commands.clear();
+  call_again(std::nullopt);
+  EXPECT_EQ(holder.refusal, "");
+  EXPECT_THAT(holder.commands, testing::Contains(testing::Gt(zone_.now() - 20ms)));
 }
 
 }  // namespace

@@ -10,9 +10,9 @@ namespace tw::os {
 /// Decides when a real-time thread rests, so that it does not starve the normal ones. Those take calls, run
 /// bulk shards, see a stop through, and hold locks that it needs.
 ///
-/// Many threads can fill a host though each of them sleeps often. Whatever one gave up alone, the others would
-/// take. So they all rest at the same moments of the host's clock, in a *gap* that widens while normal threads
-/// starve.
+/// Many threads can fill a host though each of them sleeps often. Whatever one gave up alone, the others
+/// would take. So they all rest at the same moments of the host's clock, in a *gap* that widens while normal
+/// threads starve.
 class Governor {
  public:
   struct Host {

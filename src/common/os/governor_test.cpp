@@ -29,7 +29,9 @@ class Governing : public testing::Test {
   /// Takes rounds of half a millisecond, and their rests. Returns the share of the time that it rested.
   double run(Duration span, Weather weather) {
     constexpr Duration round = 500us;
-    const auto part = [](Duration time, double share) { return std::chrono::duration_cast<Duration>(time * share); };
+    const auto part = [](Duration time, double share) {
+      return std::chrono::duration_cast<Duration>(time * share);
+    };
     Duration rested{};
     for (const Duration end = now_ + span; now_ < end;) {
       const Duration working = part(round, weather.working);

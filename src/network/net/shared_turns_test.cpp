@@ -95,11 +95,12 @@ TEST_F(RowOfThreads, NoneGoesOnLookingOnceTheWorkHasEnded) {
 
 TEST_F(RowOfThreads, OneThatIsKeptWaitingForAProcessorKeepsThem) {
   ASSERT_NO_FATAL_FAILURE(leave_all_to_first());
+  first.work(20);
   for (int turn = 0; turn < 20; ++turn) {
     first.turns.take();
     first.turns.account(1ms, 5ms);
   }
-  EXPECT_EQ(third.taken, 20);
+  EXPECT_EQ(third.taken, 30);
 }
 
 TEST_F(RowOfThreads, TwoThatWouldNotFitOnOneStayApart) {

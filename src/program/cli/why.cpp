@@ -46,7 +46,8 @@ void add_why(CLI::App& app) {
   const auto options = std::make_shared<WhyCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("why", "Follow who waits for whom, from one federate down to the cause");
-  command.add_option("federate", options->federate, "Its name, such as ledger or 'guard[7]', or a vehicle's")->required();
+  command.add_option("federate", options->federate, "Its name, such as ledger or 'guard[7]', or a vehicle's")
+      ->required();
   add_duration(command, "--longer-than", options->why.longer_than, "A shorter wait is ordinary work");
   add_duration(command, "--recent", options->why.recent, "An older timeout or overrun is history");
   command.add_flag("--json", options->json, "Print the chain and the cause as JSON");

@@ -48,8 +48,10 @@ TEST(FleetReport, WhyBlamesTheLongestStageAtASeatThatHasMissedCommands) {
   EXPECT_EQ(why_json(vehicle)["seats"][1]["downlink_ns"], 3'000'000);
   const std::string text = why_text(vehicle);
   EXPECT_TRUE(text.starts_with("AGV-1 is late")) << text;
-  EXPECT_NE(text.find("near:pose[3] 2 of 100 missed, worst 61ms: uplink 4ms, wait 5ms, commit 49ms, downlink 3ms"),
-            std::string::npos) << text;
+  EXPECT_NE(
+      text.find("near:pose[3] 2 of 100 missed, worst 61ms: uplink 4ms, wait 5ms, commit 49ms, downlink 3ms"),
+      std::string::npos)
+      << text;
   vehicle.state = protocol::Attendance::silent;
   EXPECT_EQ(why_json(vehicle)["cause"]["kind"], "silent_client");
 }

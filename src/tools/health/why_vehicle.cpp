@@ -11,7 +11,7 @@ namespace {
 using protocol::Stages;
 
 struct Stage {
-  Duration Stages::* time;
+  Duration Stages::*time;
   const char* name;
   const char* what;
   const char* advice;
@@ -40,8 +40,8 @@ std::string label_of(const protocol::Post& post) {
 }
 
 std::string state_of(const Vehicle& vehicle) {
-  const bool is_late = vehicle.state == protocol::Attendance::connected &&
-                       std::ranges::any_of(vehicle.posts, has_missed);
+  const bool is_late =
+      vehicle.state == protocol::Attendance::connected && std::ranges::any_of(vehicle.posts, has_missed);
   return is_late ? "late" : protocol::name_of(vehicle.state);
 }
 
@@ -76,7 +76,8 @@ std::optional<operate::Cause> cause_of_lateness(const Vehicle& vehicle) {
 
 nlohmann::ordered_json why_json(const Vehicle& vehicle) {
   using Json = nlohmann::ordered_json;
-  Json json{{"vehicle", vehicle.name}, {"state", state_of(vehicle)}, {"seats", Json::array()}, {"cause", nullptr}};
+  Json json{
+      {"vehicle", vehicle.name}, {"state", state_of(vehicle)}, {"seats", Json::array()}, {"cause", nullptr}};
   for (const protocol::Post& post : vehicle.posts) {
     if (!post.slowest) continue;
     Json seat{{"pool", post.pool}, {"seat", post.name}};
@@ -85,7 +86,8 @@ nlohmann::ordered_json why_json(const Vehicle& vehicle) {
     json["seats"].push_back(std::move(seat));
   }
   if (const auto cause = cause_of_lateness(vehicle))
-    json["cause"] = {{"kind", cause->kind}, {"node", nullptr}, {"text", cause->text}, {"advice", cause->advice}};
+    json["cause"] = {
+        {"kind", cause->kind}, {"node", nullptr}, {"text", cause->text}, {"advice", cause->advice}};
   return json;
 }
 

@@ -112,7 +112,7 @@ protocol::Post RollCall::describe(const Seen& seen) const {
           .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
           .command_age = seen.command_age,
           .commands = seen.commands,
- .slowest = stages_of_slowest(seen)};
+          .slowest = stages_of_slowest(seen)};
 }
 
 protocol::Fleet RollCall::all() const {

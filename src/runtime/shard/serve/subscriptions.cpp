@@ -236,6 +236,11 @@ void Subscriptions::on_recalled(WorkerAddress from, const Recalled& answer, Dura
 bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned) {
   history::Cursor& cursor = feed.place.cursor;
   const Index from = cursor.index;
+  // An excerpt may outlive its entry. One who began there would find the next gone, and begin there again.
+  if (feed.place.seeking && from < head_) {
+    const auto entry = from >= parts_.log.first() ? parts_.log.read(from) : std::nullopt;
+    if (!entry || entry->thin) return false;
+  }
   std::uint64_t read = 0;
   std::uint64_t walked = 0;
   for (Index entries_read = 0; cursor.index < head_ && walked < scanned_bytes_per_poll;
@@ -401,7 +406,8 @@ std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
   std::vector<LastSent> all;
   for (const auto& [client, feed] : feeds_) {
     if (feed.last_tag != Time::min() && feed.until == Tag::never())
-      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag, &feed.slowest});
+      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag,
+                     &feed.slowest});
   }
   return all;
 }
