@@ -52,6 +52,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Signing off](signing-off.md) | How does billing go on while a vehicle is switched off, and still never see half a picture? |
 | [Seeing a fleet](fleet-view.md) | Why was a terminal with every vehicle off healthy, and who was late? |
 | [The spool](spool.md) | How is a move billed once, through a reboot, a new seat and a restore? |
+| [The client for C](c-interface.md) | Who encodes a C program's messages, and what does that cost? |
 | [Seats and pools](seats.md) | How can vehicles come, go and cross zones with no change of wiring? |
 | [The field port, and roaming](field-port.md) | How does a vehicle cross a border, and how are its decisions counted? |
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |
@@ -62,6 +63,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Live settings](live-settings.md) | How do params and maxwaits change with no stop, and a tariff at one tag? |
 | [Spare members](spare-members.md) | How does a bank gain a member with no stop? |
 | [A change by the nodes themselves](apply-stop.md) | Who decides a change that takes a stop, and how do clients cross it? |
+| [A stop without a node](stop-without-a-node.md) | How do the others make a change, and start, when a node is lost in the middle of it? |
 | [New code through `apply`](applied-code.md) | How does a module reach running nodes, and go back if it does harm? |
 | [Nodes without files](nodes-without-files.md) | Where does a node get its code, if no start brings any? |
 | [Schedules](schedules.md) | Which module and params make a step, whoever leads and however late it runs? |
