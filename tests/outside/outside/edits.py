@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +12,7 @@ from .editions import next_edition
 from .faults import Faults
 from .record import note
 from .recorder import find_shards, wait_for
-from .wiring import read_wiring
+from .wiring import SECOND, read_wiring
 
 
 class Edits(Faults):
@@ -23,7 +24,7 @@ class Edits(Faults):
         self.desk = self.nodes.data.with_name("desk")
         self.desk.mkdir()
         self.module = Path(shutil.copy(self.nodes.files.built, self.desk))
-        return [self.apply_settings, self.apply_code, self.apply_with_a_stop] * 3
+        return [self.apply_settings, self.apply_code, self.apply_with_a_stop] * 3 + [self.lose_a_node_in_a_stop]
 
     def text(self) -> str:
         """A maxwait is never less than in the first file, which the checker goes by."""
@@ -88,6 +89,34 @@ class Edits(Faults):
         finally:
             note(self.nodes.record, "change", began_ns=began_ns, ended_ns=self.now())
         self.note_shards()
+
+    def lose_a_node_in_a_stop(self, victim: str) -> None:
+        """It stays dead until work goes on, by either plan. Another node, or all, may restart meanwhile."""
+        self.stops += 1
+        others = [name for name in self.nodes.names if name != victim]
+        self.await_health()
+        began_ns = self.now()
+        try:
+            with subprocess.Popen(self.nodes.target.command(*self.prepare("--stop")),
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
+                time.sleep(self.dice.uniform(0, 3))
+                self.nodes.end([victim], signal.SIGKILL, self.patience_s)
+                try:
+                    if self.dice.random() < 0.3:
+                        first.kill()
+                    time.sleep(self.dice.uniform(0, 1))
+                    self.bounce(self.dice.choice([[], [], others[:1], others]))
+                    self.await_work(f"without {victim}")
+                finally:
+                    self.nodes.start(victim)
+            self.put_in_force("--stop")
+            self.await_health()
+        finally:
+            note(self.nodes.record, "change", began_ns=began_ns, ended_ns=self.now())
+        self.note_shards()
+
+    def await_work(self, why: str) -> None:
+        self.await_command("horn", self.now() + SECOND, why)
 
     def note_shards(self) -> None:
         wiring = read_wiring(self.nodes.federation)

@@ -16,7 +16,7 @@ from typing import IO, Callable
 from .clients import Client, DurableSubscriber, Publisher, Setting, Target
 from .edits import Edits
 from .radio import LASTING, Radio
-from .record import note
+from .record import last_line, note
 from .recorder import Load, Stuck, find_origin, stop, wait_for
 from .watcher import Watcher
 from .wiring import SECOND
@@ -42,7 +42,7 @@ class RoamFaults(Edits):
     def extra_faults(self) -> list[Callable[[str], None]]:
         super().extra_faults()
         return [self.apply_settings, self.apply_with_a_stop, self.drain, *[self.calm, self.stutter] * 2,
-                self.kill, self.pause]
+                self.kill, self.pause, self.lose_a_node_in_a_stop]
 
     def text(self) -> str:
         """Each stop adds a seat."""
@@ -52,6 +52,14 @@ class RoamFaults(Edits):
 
     def note_shards(self) -> None:
         """This record's checks need none."""
+
+    def await_work(self, why: str) -> None:
+        def has_gone_on() -> bool:
+            pages = filter(None, map(last_line, self.nodes.record.glob("office.*.durable")))
+            return any(page["tag"]["time_ns"] > after_ns for page in pages)
+
+        after_ns = self.now() + SECOND
+        wait_for(f"the office to go on {why}", self.patience_s, has_gone_on)
 
     def calm(self, _: str) -> None:
         self.await_health()
