@@ -203,6 +203,23 @@ class LostNode(unittest.TestCase):
     def is_made_despite(self, *faults):
         self.assertTrue(self.fail_in_a_change(*faults)[0])
 
+    def test_a_client_that_first_met_a_node_of_the_earlier_plan_connects(self):
+        self.begin(3, 3)
+        self.check_books()
+        for node in self.nodes.values():
+            node.wait(PATIENCE)
+        self.run_node(0)
+        late = self.start("tail", "adder.sum", "--follow", stderr=subprocess.PIPE)
+        next(line for line in late.stderr if "the time is not known" in line)
+        self.nodes[0].kill()
+        self.nodes[0].wait()
+        (self.folder / "next.toml").write_text(FEDERATION % 2)
+        changed = self.call("change", "next.toml", "--data=data")
+        self.assertEqual(changed.returncode, 0, changed.stdout + changed.stderr)
+        for node in self.nodes:
+            self.run_node(node)
+        wait_for("the client", lambda: "reading from cursor" in late.stderr.readline())
+
     def test_the_first_keeper_is_lost_before_it_combines(self):
         self.begin(3, 3)
         self.is_made_despite((0, "kill", "stopped"))

@@ -87,6 +87,12 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, Await
   const Instant began = steady_now();
   while (ready.wait_until(std::min(deadline, next_look(began, 10ms))) != std::future_status::ready) {
     const bool gives_up = give_up.stop_requested() || thread_gives_up.stop_requested();
+    run([&] {
+      // A change has ended the plan that it was told, so no node will tell it the time.
+      if (!clock_poll_ || !topology().outdated || ready.wait_for(0s) == std::future_status::ready) return;
+      finish();
+      begin(seeds);
+    });
     if (steady_now() < deadline && !gives_up && !shut_out_) continue;
     const std::string trouble = run([&] { return clock_poll_ ? no_confirmed_time : directory_->trouble(); });
     finish();

@@ -91,7 +91,7 @@ class Edits(Faults):
         self.note_shards()
 
     def lose_a_node_in_a_stop(self, victim: str) -> None:
-        """It stays dead until work goes on, by either plan. Another node, or all, may restart meanwhile."""
+        """It stays dead until work goes on, by either plan. With three copies, a restart waits for it."""
         self.stops += 1
         others = [name for name in self.nodes.names if name != victim]
         self.await_health()
@@ -105,8 +105,12 @@ class Edits(Faults):
                     if self.dice.random() < 0.3:
                         first.kill()
                     time.sleep(self.dice.uniform(0, 1))
-                    self.bounce(self.dice.choice([[], [], others[:1], others]))
-                    self.await_work(f"without {victim}")
+                    restarted = self.dice.choice([[], [], others[:1], others])
+                    self.bounce(restarted)
+                    if restarted and self.nodes.copies < 5:
+                        self.linger()
+                    else:
+                        self.await_work(f"without {victim}")
                 finally:
                     self.nodes.start(victim)
             self.put_in_force("--stop")
