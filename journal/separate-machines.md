@@ -207,3 +207,14 @@ The one question is whether the paced stop completes where the old one did not.
 
 It did, about 9 s after its tag, in one calm run of 764908c5, and so the links were compared too, with no violation. But these were the quicker hosts, so the run does not show the same on the slow ones.
 It was 90.3% on time and 83.1% informed, with 1,530 takeovers. The median node took 0.36 cores, 88 sockets and 3,300 packets a second. Two nodes passed 300 sockets, with up to 348, and two passed 6,000 packets, with up to 7,000.
+
+## The field port, beside the bare probe
+
+Vehicles have since got lines of their own and a flat core, and fewer nodes lead. None of that has left one box. The first question is whether 750 vehicles on 12 machines now miss no more than twice what the bare probe does there, and if not, in which stage they lose their time.
+The second is the same for 3,000 on 40, where a zone has 200 vehicles. One box cannot answer either, since its packets cost almost nothing and its clocks agree.
+The first runs left a third: how much is lost to the surge, to real-time priority, to heirs, and to leading on only half of the nodes.
+
+## A hundred machines, beside the bare probe
+
+Only a third of the nodes now lead, and commits are on a grid. The questions are whether 100 one-core machines are healthy with that, how far they are from a bare program of the same shape on the same hosts, and whether the yard should be left more of its slack.
+Then, whether the busy leaders gain from one entry in 5 ms, and the yard from two shards of its own.
