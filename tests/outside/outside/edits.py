@@ -24,7 +24,8 @@ class Edits(Faults):
         self.desk = self.nodes.data.with_name("desk")
         self.desk.mkdir()
         self.module = Path(shutil.copy(self.nodes.files.built, self.desk))
-        return [self.apply_settings, self.apply_code, self.apply_with_a_stop] * 3 + [self.lose_a_node_in_a_stop]
+        edits = [self.apply_settings, self.apply_code, self.apply_with_a_stop]
+        return [*edits * 3, self.lose_a_node_in_a_stop]
 
     def text(self) -> str:
         """A maxwait is never less than in the first file, which the checker goes by."""
