@@ -1,7 +1,6 @@
 #include "storage/runner.hpp"
 
 #include <pthread.h>
-#include <semaphore.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/bell.hpp"
 #include "base/inheriting_mutex.hpp"
 
 namespace tw::storage {
@@ -20,32 +20,6 @@ namespace {
 
 constexpr auto pause = std::chrono::milliseconds{50};
 constexpr std::array<const char*, lane_count> thread_names{"tw-log-sync", "tw-log-read", "tw-log-tidy"};
-
-/// Notifying a condition variable can wait for a thread that was woken earlier and has had no processor
-/// since. Ringing this never waits. A wait may end for no reason.
-class Bell {
- public:
-  Bell() { ::sem_init(&rings_, 0, 0); }
-  ~Bell() { ::sem_destroy(&rings_); }
-  Bell(const Bell&) = delete;
-  Bell& operator=(const Bell&) = delete;
-
-  void ring() { ::sem_post(&rings_); }
-  void wait(std::unique_lock<std::mutex>& lock, std::optional<std::chrono::steady_clock::time_point> until) {
-    lock.unlock();
-    if (until) {
-      const std::chrono::nanoseconds time = until->time_since_epoch();
-      const timespec end{time / std::chrono::seconds{1}, (time % std::chrono::seconds{1}).count()};
-      ::sem_clockwait(&rings_, CLOCK_MONOTONIC, &end);
-    } else {
-      ::sem_wait(&rings_);
-    }
-    lock.lock();
-  }
-
- private:
-  sem_t rings_{};
-};
 
 /// One job runs at a time, on any of the lane's threads. The thread that ran a job goes on to its wait and
 /// then to what follows that, so overlapping wakes no thread unless another job comes meanwhile. Then it
@@ -131,7 +105,10 @@ class LaneThreads {
         return;
       } else {
         sleepers_.push_back(&bell);
-        bell.wait(lock, paused_.empty() ? std::nullopt : std::optional{paused_.front().until});
+        const auto until = paused_.empty() ? std::nullopt : std::optional{paused_.front().until};
+        lock.unlock();
+        bell.wait(until);
+        lock.lock();
         std::erase(sleepers_, &bell);
       }
     }

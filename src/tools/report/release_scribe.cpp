@@ -15,7 +15,7 @@ ReleaseScribe::ReleaseScribe(const std::filesystem::path& folder)
 
 ReleaseScribe::~ReleaseScribe() {
   thread_.request_stop();
-  news_.post();
+  news_.ring();
 }
 
 void ReleaseScribe::record(const history::ReleaseSample& release) {
@@ -28,7 +28,7 @@ void ReleaseScribe::record(const history::ReleaseSample& release) {
 }
 
 void ReleaseScribe::hand_over() {
-  if (std::exchange(has_news_, false)) news_.post();
+  if (std::exchange(has_news_, false)) news_.ring();
 }
 
 void ReleaseScribe::write(const std::stop_token& stop) {

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <boost/interprocess/sync/interprocess_semaphore.hpp>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <exception>
 #include <thread>
 
+#include "base/bell.hpp"
 #include "history/releases.hpp"
 
 namespace tw::report {
@@ -30,8 +30,7 @@ class ReleaseScribe {
   history::ReleaseWriter writer_;
   boost::lockfree::spsc_queue<history::ReleaseSample> queue_;
   bool has_news_ = false;
-  boost::interprocess::interprocess_semaphore news_{
-      0};  // The standard one yields several times before it sleeps.
+  Bell news_;
   std::atomic<bool> failed_ = false;
   std::exception_ptr failure_;
   std::jthread thread_;
