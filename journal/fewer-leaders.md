@@ -81,7 +81,7 @@ Those runs cannot say how many. These are of 95e77211 and f59e0f14 in turn, on a
 | One shared real disk and no fault (47b775fb): on time | 100, 100, 87.8% | 100, 38.6, 25.1% |
 | 750 vehicles (47b775fb): the nodes' cores in the healthy run | 4.7, with cheaper ticks too | 8.0 |
 
-**The takeover is worse than before, beyond the old range.** The runs do not separate the planner from the other changes of those commits, such as the rules for crowded copies. We keep it because a lost leader is rare, and costs about one tick of one shard. The third of the cores and the slack on a disk count in every second, and the old plan lost most of its decisions in two of those three runs. A takeover that misses nothing is still the aim, so this is a debt: a shard now has twice the federates to take over.
+**The takeover is worse than before, beyond the old range.** The runs do not separate the planner from the other changes of those commits, such as the rules for crowded copies. We keep it because a lost leader is rare, and costs about one tick of one shard. The third of the cores and the slack on a disk count in every second, and the old plan lost most of its decisions in two of those three runs. A takeover that misses nothing is still the aim, so this is a debt: a shard now has twice the federates to take over. It was [paid later](cold-memory.md#a-takeover-of-a-large-shard).
 
 A light federation on a large cluster crosses no more shards than before, so a lone request or a quiet chain should lose nothing; that was not timed.
 
