@@ -12,6 +12,7 @@
 #include "shard/lead/leader_parts.hpp"
 #include "shard/serve/command_window.hpp"
 #include "shard/serve/misfits.hpp"
+#include "shard/serve/slowest_of_late.hpp"
 #include "shard/settings/ingress_types.hpp"
 
 namespace tw::shard {
@@ -23,6 +24,7 @@ class IngressDesk {
   static constexpr std::size_t max_shards_listed = 4096;
 
   struct Caller {
+    SlowestOfLate readings;
     std::string certificate;
     bool is_driver = false;
     std::optional<Duration> clock_ahead;
