@@ -218,3 +218,4 @@ The first runs left a third: how much is lost to the surge, to real-time priorit
 
 Only a third of the nodes now lead, and commits are on a grid. The questions are whether 100 one-core machines are healthy with that, how far they are from a bare program of the same shape on the same hosts, and whether the yard should be left more of its slack.
 Then, whether the busy leaders gain from one entry in 5 ms, and the yard from two shards of its own.
+Last, the same hundred in three weathers, and 3,000 vehicles again, whose first runs were lost.
