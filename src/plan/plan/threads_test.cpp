@@ -142,19 +142,6 @@ TEST(Threads, SoHasOneThatMaySurge) {
   EXPECT_EQ(zones.plan(1).shards.size(), 1) << "the node states one thread";
 }
 
-TEST(Placement, HoldersThatSeldomWriteStillDoNotAllCallOneNode) {
-  Seats pools{std::vector<std::uint32_t>(15, 200)};
-  pools.budgets.clear();
-  for (FederateDecl& port : pools.federates) port.rate = 1;
-  // It needs more leaders than get an even load.
-  for (FederateId id = pools.add("busy", Sketch::ticker, 12); id < pools.federates.size(); ++id)
-    pools.federates[id].cost = 400us;
-  const Plan plan = pools.plan(with_auto_threads(40));
-  std::map<NodeId, int> holders;
-  for (FederateId id = 0; id < 3000; ++id) ++holders[node_of(plan, id)];
-  EXPECT_THAT(holders, Each(testing::Pair(testing::_, testing::Le(1200))));
-}
-
 TEST(Packets, ThoseOfClientsAndTheCopiesBytesCount) {
   Seats zones{{100}};
   const Summary::Node empty = summarize(zones, zones.plan(3)).nodes[0];

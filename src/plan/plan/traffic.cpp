@@ -11,8 +11,6 @@ namespace {
 constexpr double least_rate = 1;
 constexpr double list_length = 16;
 constexpr Duration one_event = std::chrono::nanoseconds{250};
-/// However seldom a seat's holder writes, it has a tunnel to each copy, and declares progress.
-constexpr double least_load_of_a_holder = 150;
 
 /// The encoded size of the subtree at `position`, which is moved past it.
 double encoded_size(const Schema& schema, std::size_t& position) {
@@ -128,8 +126,6 @@ Traffic estimate_traffic(const Topology& topology) {
         flow = {.messages = rate / slots, .tags = rate, .bytes = sizes[federate.type][output]};
         load += slots * flow.events();
       }
-      if (federate.seat && topology.type(id).kind == abi::Kind::ingress)
-        load = std::max(load, least_load_of_a_holder);
       traffic.load[id] = load + turns * static_cast<double>(federate.cost / one_event);
       traffic.cores[id] = load / thread_load + turns * in_seconds(federate.cost);
       if (!changed) continue;
