@@ -153,6 +153,9 @@ struct Guard : tw::Federate {
         .gap = own.gap,
         .closing = own.closing,
         .needed = (has_lidar && has_radar ? 1 : 2) * clearance + closing * closing / (2 * deceleration)};
+#ifdef PORT_GROWN
+    brake.speed_limit = limit;
+#endif
     if (now - state.ahead_fixed_at <= track_life) {
       brake.gap = std::min(brake.gap, spacing + state.ahead_offset - own.offset);
     }

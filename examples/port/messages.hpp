@@ -100,6 +100,9 @@ struct Brake {
   std::uint16_t force_permille;
   Reason reason;
   bool engage;
+#ifdef PORT_GROWN
+  std::optional<std::int32_t> speed_limit;
+#endif
 };
 
 struct Move {
@@ -118,6 +121,9 @@ struct Move {
 struct SpooledMove {
   Move move;
   std::optional<tw::Time> first_tag;  // The spool sets it if the move has to go under a later one.
+#ifdef PORT_GROWN
+  std::optional<std::uint64_t> seal;
+#endif
 };
 
 struct Charge {
@@ -155,6 +161,9 @@ struct ItemisedStatement {
 };
 
 static_assert(sizeof(Scan) == 512 && sizeof(Echoes) == 96 && sizeof(Fix) == 48 && sizeof(Move) == 64);
-static_assert(sizeof(Track) == 64 && sizeof(Picture) == 256 && sizeof(Plan) == 256 && sizeof(Brake) == 24);
+static_assert(sizeof(Track) == 64 && sizeof(Picture) == 256 && sizeof(Plan) == 256);
+#ifndef PORT_GROWN  // The later version of two messages, for `--grow`.
+static_assert(sizeof(Brake) == 24);
+#endif
 
 }  // namespace port

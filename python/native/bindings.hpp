@@ -9,6 +9,7 @@ namespace tw::python {
 
 void bind_client(py::module_& core);
 void bind_publisher(py::module_& core);
+void bind_roamer(py::module_& core);
 void bind_spool(py::module_& core);
 void bind_subscription(py::module_& core);
 void bind_watchdog(py::module_& core);

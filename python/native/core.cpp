@@ -104,6 +104,7 @@ PYBIND11_MODULE(_core, core) {
   bind_codec(core);
   bind_client(core);
   bind_publisher(core);
+  bind_roamer(core);
   bind_spool(core);
   bind_subscription(core);
   bind_watchdog(core);

@@ -1,18 +1,11 @@
 #include "client/device_stops.hpp"
-#include "native/client.hpp"
+#include "native/lapses.hpp"
 
 namespace tw::python {
 namespace {
 
-/// Period, deadline, `write`, `command`, and whether it has its own watchdog and `on_lapse`.
-using Device = std::tuple<Duration, Duration, std::optional<std::pair<int, std::string>>,
-                          std::vector<std::string>, bool, bool>;
-
 /// For each device, the calls of `on_lapse` that are owed or under way.
 using OpenCalls = std::vector<std::atomic<std::size_t>>;
-
-/// A device whose `on_lapse` is owed, or a complaint. The last has neither.
-using Lapses = std::vector<std::pair<std::optional<std::size_t>, std::string>>;
 
 /// Needs no GIL once made. At a lapse it stops the device, notes the lapse, and wakes a Python thread through
 /// the pipe `wake`, which it owns once it is made.
@@ -68,10 +61,7 @@ class Supervisor {
   }
 
   void tell(std::optional<std::size_t> device, const std::string& complaint) const {
-    lapses_->open([&](Lapses& all) {
-      all.emplace_back(device, complaint);
-      std::ignore = ::write(wake_, "!", 1);  // A pipe that is full wakes its reader too.
-    });
+    tell_of_lapse(*lapses_, wake_, device, complaint);
   }
 
   std::vector<bool> has_on_lapse_;

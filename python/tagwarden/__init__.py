@@ -9,6 +9,7 @@ from .ports import Action, Input, Output, ReplyInput, Timer, WideInput, WideOutp
 from .presence import Presence, Sign
 from .publisher import Port, Publisher
 from .reactions import after_replies, on, on_any, on_tardy
+from .roamer import Roamer, RoamingPort
 from .seat import Seat
 from .gap import Gap
 from .sink import Delivery, Sink
@@ -21,7 +22,7 @@ from .watchdog import Device, Watchdog
 __all__ = [
     "__version__",
     "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
-    "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull", "Spool",
+    "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull", "Spool", "Roamer", "RoamingPort",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "ReplayIncomplete", "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "Gap", "after_replies", "on", "on_any", "on_tardy",

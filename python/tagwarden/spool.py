@@ -27,7 +27,8 @@ class Spool(Scoped, Generic[T]):
                  keep: float | None = 7 * 86_400, progress_every: float = 0.25) -> None:
         """With a `pool`, the port is a bank of its seats. Saved messages stay for `keep` seconds.
 
-        If the client tags the port, the last field of `of` must be `first_tag: tw.Duration | None = None`.
+        If the client tags the port, `of` needs `first_tag: tw.Duration | None = None`, with only optional
+        fields after it.
         """
         self._core = _core.Spool(*nodes_and_identity(addresses, cluster, identity), os.fspath(file), port,
                                  pool, holder, wait_of(keep), wait_of(progress_every),

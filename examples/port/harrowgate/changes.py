@@ -46,7 +46,7 @@ def seconds_of(duration: str) -> float:
 
 
 class Changes:
-    def __init__(self, home: Home, federation: Path) -> None:
+    def __init__(self, home: Home, federation: Path, grown: bool = False) -> None:
         """Makes earlier runs' edits in the file again, since `up` takes only the version in force."""
         self._home = home
         self._kept = home.folder / "edits.json"
@@ -55,7 +55,8 @@ class Changes:
         self._thread: threading.Thread | None = None
         self._failures: list[str] = []
         self.applied: list[dict[str, Any]] = []
-        self.edits = Edits()
+        self._first_module = "port_grown.so" if grown else Edits.module
+        self.edits = Edits(module=self._first_module)
         if self._kept.exists() and (home.data / "cluster.toml").exists():
             kept = json.loads(self._kept.read_text())
             self.edits = Edits(**kept | {"surcharges": tuple(map(tuple, kept["surcharges"]))})
@@ -131,7 +132,7 @@ class Changes:
         steps: dict[str, Callable[[], Edits]] = {
             "margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff,
             "code": lambda: dataclasses.replace(self.edits, module="port_next.so"),
-            "code again": lambda: dataclasses.replace(self.edits, module=Edits.module)}
+            "code again": lambda: dataclasses.replace(self.edits, module=self._first_module)}
         if spread_s >= SHORTEST_RUN_WITH_MOVES_S:
             steps = {"new node": self._another_node, "retirement": self._without_oldest_node} | steps
         for number, (setting, edit) in enumerate(steps.items(), 1):

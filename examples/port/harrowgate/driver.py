@@ -75,6 +75,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="one fault after another, every 2-4 s, of any kind and on any node")
     add("--changes", action="store_true",
         help="change a braking margin, a maxwait and the tariff during the run")
+    add("--grow", action="store_true",
+        help="--changes, while the nodes and every other process of vehicles have longer brakes and moves")
     add("--black-box", nargs="?", const="1GiB", metavar="SIZE",
         help="record every guard's steps, in this much of each node's disk [1GiB]")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
@@ -84,6 +86,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if options.field:
         options = parser.parse_args(["--free-running", "--surge", "--vehicles=8", "--radio", *arguments])
+    options.changes |= options.grow
     for flag in ("gateways", "vehicles"):
         if getattr(options, flag) and options.pinned:
             parser.error(f"--pinned keeps sensors and drives on their nodes, and --{flag} moves them out")
@@ -124,11 +127,12 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   bool(settings.gateways), bool(settings.vehicles), settings.radio,
                                   settings.deadline, settings.black_box)
-    changes = Changes(home, federation)
+    changes = Changes(home, federation, options.grow)
     gateways = Gateways(home, layout, settings.gateways, options.fault, settings.deadline)
     vehicles = None
     if settings.vehicles:
         vehicles = Vehicles(home, layout, settings.vehicles, options.fault, settings.radio, settings.deadline)
+        vehicles.half_are_grown = options.grow
     (vehicles or gateways).certify()
     watchers = Watchers(home, layout)
 

@@ -309,10 +309,10 @@ class DriverTest(unittest.TestCase):
         def has_made_them() -> bool:
             made = json.loads(edits.read_text() or "{}") if edits.exists() else {}
             modules.add(made.get("module"))
-            return ("port_next.so" in modules and made.get("module") == "port.so"
+            return ("port_next.so" in modules and made.get("module") == "port_grown.so"
                     and '"number":9,' in self.printed())
 
-        report = self.run_until(has_made_them, *SMALL_FIELD, *AT_LEISURE, "--changes")
+        report = self.run_until(has_made_them, *SMALL_FIELD, *AT_LEISURE, "--grow", "--vehicles=2")
         self.assertEqual((report["vehicles"]["retired"], report["vehicles"]["commissioned"]), (1, 1))
         self.assertEqual(report["verify"]["violations"], 0)
         signs = {line["holder"]: line["sign"] for line in self.records("--kind=tenure", "--federate=move")}

@@ -173,6 +173,7 @@ class Vehicles:
         self._radio = radio
         self._deadline_ms = deadline_ms
         self._spells = spells(faults, len(layout.ahead))
+        self.half_are_grown = False  # Every other process has the later version of the messages.
         self._processes: list[subprocess.Popen[str]] = []
         self._threads: list[threading.Thread] = []
         self._left: queue.SimpleQueue[str] = queue.SimpleQueue()
@@ -256,7 +257,9 @@ class Vehicles:
                     "last_stop": self._home.last_stop_ns()}
         with self._log.open("w") as log:
             for _ in range(self._count):
-                process = subprocess.Popen([*ENDS_WITH_US, VEHICLES], stdin=subprocess.PIPE, text=True,
+                is_grown = self.half_are_grown and len(self._processes) % 2 == 0
+                program = VEHICLES.with_name("port_vehicles_grown") if is_grown else VEHICLES
+                process = subprocess.Popen([*ENDS_WITH_US, program], stdin=subprocess.PIPE, text=True,
                                            stdout=subprocess.PIPE, stderr=log, start_new_session=True)
                 print(json.dumps(terminal), file=process.stdin)
                 self._processes.append(process)

@@ -47,7 +47,11 @@ class Vehicle {
   /// Call it a few times a second, from another thread, since it waits for the disk.
   void bill(tw::Time now) {
     while (const auto move = machine_.spreader.take(machine_.reached("move", now))) {
+#ifdef PORT_GROWN
+      moves_.publish({.move = *move, .seal = ~move->container});
+#else
       moves_.publish({*move});
+#endif
       shift_ = tw::Sign::on;
     }
     const tw::Sign sign = sign_at(now);
