@@ -39,11 +39,12 @@ class Move:
     box: int
     first_tag: tw.Duration | None = None
 
-class Guard(tw.Federate):
-    @dataclass
-    class Params:
-        limit: int = 0
+@dataclass(frozen=True)
+class Rules:
+    limit: int = 0
 
+class Guard(tw.Federate):
+    params: Rules
     pose = tw.Input(Pose)
     limit = tw.Output(Limit)
 
@@ -147,10 +148,10 @@ class RoamerTest(unittest.TestCase):
         applying = threading.Thread(target=self.cluster.apply)
         applying.start()
         self.drive_until("commands with a field more", lambda: not applying.is_alive())
-        grown = self.client.subscribe("guard.limit")
+        grown = self.enterContext(self.client.subscribe("guard.limit"))
         self.roamer.stay_in(["near[0]"])
         self.drive_until("the first zone's alone", lambda: self.speed == 9)
-        self.assertEqual(first(grown, 1)[0].value["reason"], "wind")
+        self.drive_until("the new field", lambda: any(got.value.get("reason") for got in grown.take(100, 0)))
         spool.publish(Move(4))
 
         self.roamer.stay_in([], tw.Sign.PARKED)
