@@ -57,6 +57,21 @@ Both builds ran at once on the same eight cores, with 270 vehicles each, before 
 | Free-running at scale 0.6 on 8 nodes, cores | 5.42, 4.98 | 4.45, 4.68 |
 | 3.6 million messages a second with three copies: on time; cores | 79.4, 78.3%; 5.4, 5.6 | 97.2, 99.5%; 5.2, 5.3 |
 
+### On 32 quiet cores
+
+0dcfb357 and 0471b153 ran in turn, three times each, on fresh seeds. The later one also has cheaper vehicles, so the first row is not these changes' alone.
+
+| | Before | After |
+|---|---|---|
+| 1,500 vehicles: decisions missed | 6,202, 1, 250 | 0, 0, 1 |
+| Informed, % | 98.76, 99.97, 99.93 | 99.98, 99.96, 99.80 |
+| Fail-safe stops | 1,939, 40, 453 | 5, 6, 16 |
+| Cores of the nodes | 12.1, 11.7, 12.3 | 9.4, 9.7, 9.8 |
+| The calm port on 4 nodes, cores | 4.28, 4.08, 4.21 | 3.71, 3.79, 3.84 |
+| Free-running on 8 nodes, cores | 7.81, 8.13, 8.35 | 6.65, 7.15, 7.20 |
+
+The aims for the last two, 3.0 and 5.0 cores, are not met.
+
 ## What failed
 
 | Trial | Result |
@@ -97,4 +112,5 @@ At 4.5 million messages a second on eight cores, a run was 0.7 s late and sent 9
 - With 750 vehicles on eight cores, which is the full size's share, one run was 94.9% on time, and all its misses were in the surge. The workers took 31 µs there, and the logs 6.
 - Intake meets its misses one frame at a time, for about 2 µs. Fetching for the next frame would hide them.
 - The vehicles' timekeepers outrank their threads too. As equals they made all threads 3% cheaper, but they must outrank them.
+- Seed 5700448 of the simulator fails at 0dcfb357 too: a restarted shard with one copy calls its overruns capped, and the checker finds no cause. It was not traced.
 - Each committed entry is scanned three times, for about 1 µs.
