@@ -43,6 +43,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Shedding](shedding.md) | Why did an overloaded host depose its leaders, and which ticks may be left out? |
+| [Full hosts](full-hosts.md) | How do normal threads get time on a host that real-time threads fill? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |
@@ -527,6 +528,9 @@ None of these is in the tree.
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | A strict grid for entries | 9c7d953d | 095aa5c8 | [It spent a takeover's slack for 1 to 4% of the cores](grid.md#the-options) |
 | Taking readings in only when a worker's own sleep ends | 0b70a35b | d2efc241 | [It saved 5% of a worker that had time to spare](dense-edge.md#options) |
+| Each real-time thread's share is capped | 13fb3f9f4 | 3b376d990 | [A full host still did not stop](full-hosts.md#options) |
+| Real-time threads step down together | 3b376d990 | 6ed31a361 | [Takeovers in a slight overload](full-hosts.md#options) |
+| A line paces its readings | 97578b0c0 | ef29a06d2 | [Dearer for the nodes, and less informed](ticks.md#every-datagram-beyond-two) |
 | A crowded heir pauses its replay | ca523383 | bebdc297 | [No clear gain, and a slower takeover](shedding.md#pausing-a-crowded-heir) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

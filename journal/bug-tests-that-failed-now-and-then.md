@@ -42,3 +42,8 @@ The cost is that CI no longer runs whole clusters on a real disk, apart from the
 It now counts the log's reads, with the same limit. They are 3,764 against 463 in calm, in every run, and 272,193 if each sink reads alone.
 
 `python.loading_test` ran its 41 cases in turn, and passed its limit of 600 s beside eight builds. The five longest Python suites now run case by case.
+
+## A link's test that never ended
+
+`DatagramsHideTheirFrames...` hung once under the address sanitizer. It sends until twenty datagrams have passed, and its nodes did not hold their ports for UDP. If another test had that port, the link would rightly stay on TCP, and the loop would never end.
+Its middleman also took only the first call, though a node whose own port is taken calls again. Both were found by reading, and mended. The hang was not reproduced.

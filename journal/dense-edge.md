@@ -70,7 +70,7 @@ A provider with only the decoders that our certificates need was tried in a prob
 ## What roamers report
 
 A node knows only when it sent a command. So a leader keeps each roamer's own counts for two seconds, and `fleet`, the page and the metrics show them. A vehicle that stands, or has missed over a tenth, is the trouble `starved`.
-That holds up no rolling restart and ends no trial, since in a large fleet some vehicle is always entering a dead spot. `why VEHICLE` does not yet split a late decision into its stages.
+That holds up no rolling restart and ends no trial, since in a large fleet some vehicle is always entering a dead spot.
 
 ## Checks
 

@@ -50,3 +50,15 @@ After that it passed with seeds 1, 7, 11 and 12 on three to five nodes. The long
 
 Three nodes held 1,000 seats each, for 60 publishers, on a host with a load of about 40. `fleet` took 44 to 85 ms in all. Each shard's thread spent 0.4 to 0.9 ms of processor time on its answer, so the page asks at most once a second for all its viewers. The brakes' lag was not measured beside it.
 `certify --clients` took 5.3 s for 3,000 names in a folder in memory, and 0.6 s when run again.
+
+## Where a late command lost its time
+
+`why VEHICLE` divides a command's age into uplink, wait, commit and downlink.
+
+| Option | Verdict |
+|---|---|
+| Stamps in each command, which the vehicle reports back | Exact, but every tick would carry them. |
+| The vehicle names its worst tag, and the leader finds it in the log | The log does not say when a reading came or an entry left. |
+| **The leader keeps each seat's slowest reading and command of two seconds** | Built. It costs two comparisons in a tick, and no bytes. |
+
+Wait and commit are of one command. The uplink is of the slowest reading and the downlink of the oldest command that the vehicle got, which may be others. In a spell of lateness they have one cause.

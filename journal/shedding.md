@@ -101,3 +101,4 @@ Neither was timed by itself, and the target of 40 µs for all of a node's thread
 - Seed 2672 of the simulator failed at "Describe crowded copies, and ticks that an overload skips": a step came 25 ms late after a pause just behind an abandoned stop, and nothing explained it. That run had no crowded copy, and no step was late. A restarted sender's message came 25 ms after the pause, with a tag from within it, and its steps ran at once. For as long again as a pause lasted, `Recorder::part_of_outage` takes any message from within the shard to have been punctual, and dates it back by the pause. So the messages that those steps sent to their own federate seemed to have waited, and got overruns on record. That errs towards reporting too much, and is not mended.
 
 The main thread, which listens, and the dialer now ask for a niceness of -20. That gives them whatever real-time threads leave, but reserves nothing. It is not enough: with 450 vehicles on three cores, the stop still ended as an outage.
+A [common gap](full-hosts.md) has since replaced that.

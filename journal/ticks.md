@@ -89,3 +89,31 @@ So a command really has 35.5 ms. A sample of the node's time in the tick would g
 The courier's times of arrival, last chances, beat, questions, triples and trust in dense traffic, the words `relax` and `hurry`, and `WorkingSet`. Ten tests of those went with them. `line_test` is stricter on packets, at 2.1 and 2.31 for a tick against 2.3 to 3.5, and **looser on repair**.
 In its random runs a reading is late after 20 ms and not 15. A command that is lost while the guesses are used up must bear two losses with 20 ms left, and not three with 14. That is the price of the allowance.
 A client without a line has each loss repaired as soon as may be, which takes more packets.
+
+## Every datagram beyond two
+
+A throwaway patch counted why each was sent, with 375 vehicles on three nodes. The unit is datagrams for 1,000 ticks. At that size six vehicles in ten are in the surge.
+
+| | Calm | Surge |
+|---|---|---|
+| Readings, of which about 50 are for a second seat | 1,056 | 2,270 |
+| The rest of a scan that fills a datagram | 0 | 690 |
+| Commands | 1,030 | 1,045 |
+| Answers to pings | 43 | 43 |
+| Last chances | 35-45 | 15 |
+| Questions | 23 | 10 |
+| Repairs, both ways, and news of a gap | 33 | 63 |
+| The spools' progress, with its answers and acknowledgements | 105 | 135 |
+
+**The answer to a ping now waits for the next command.** That took calm runs from 2.35-2.38 to 2.28. It costs nothing of a command's margin, since the latest that the time can be depends only on the way up.
+
+**The surge's datagrams are its readings, and holding them back does not pay.** 97578b0c0 let a vehicle send fresh readings only every 8 ms, and ef29a06d2 took that back. Both ran at once on the same cores, with 210 vehicles each.
+
+| In the surge | Datagrams on the host, for a tick | Vehicle | Nodes | Informed, of the run | p99.9 |
+|---|---|---|---|---|---|
+| At once | 4.35 | 68 µs | 92 µs | 100% | 24 ms |
+| Paced | 3.59 | 63 µs | 101 µs | 99.2% | 29 ms |
+
+The edge saved only 1 µs. The workers and logs lost 10, most likely because a zone whose inputs come late seals more entries. The bytes alone need two datagrams up, so no pacing gets a surging tick under three.
+
+In a calm profile, the edge's own functions took about a third of its 15 µs, and none over 3%. The kernel's sending, which on loopback includes the delivery, was most of the rest. So nothing else was changed there.

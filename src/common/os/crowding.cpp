@@ -4,8 +4,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <fstream>
 #include <limits>
+#include <memory>
 
 namespace tw::os {
 namespace {
@@ -22,11 +27,13 @@ constexpr Duration most_debt = 60ms;
 }  // namespace
 
 Duration time_kept_waiting() {
-  thread_local std::ifstream counts{"/proc/thread-self/schedstat"};
-  Duration::rep running = 0;
-  Duration::rep waiting = 0;
-  counts.seekg(0) >> running >> waiting;
-  return Duration{waiting};
+  // A client's thread asks too, and its program's children must not inherit the file.
+  thread_local const std::unique_ptr<std::FILE, int (*)(std::FILE*)> counts{
+      std::fopen("/proc/thread-self/schedstat", "re"), std::fclose};
+  std::array<char, 64> text{};
+  if (!counts || ::pread(::fileno(counts.get()), text.data(), text.size() - 1, 0) <= 0) return {};
+  const char* const after_running = std::strchr(text.data(), ' ');
+  return Duration{after_running == nullptr ? 0 : std::strtoll(after_running, nullptr, 10)};
 }
 
 Duration idle_time() {
