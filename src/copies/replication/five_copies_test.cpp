@@ -208,6 +208,72 @@ TEST_F(FiveCopies, ADiskFromBeforeAReplacementCountsAsEmptyBesideAnOldOne) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(FiveCopies, SuchADiskStaysEmptyUntilItHasCaughtUp) {
+  const MemoryLog::Image replaced = log(1).disk();
+  group.restart(1, Origin::empty, {});
+  ASSERT_TRUE(joins(1) && becomes_healthy());
+  group.filter = [](CopyId, CopyId to, const Message& message) {
+    return to != 1 || !std::holds_alternative<Append>(message);
+  };
+  group.restart(1, Origin::restarted, replaced);
+  ASSERT_TRUE(group.run_until([&] { return log(1).disk().ballot.wrote_as != replaced.ballot.wrote_as; }));
+  group.filter = {};
+  kill(0);
+  group.restart(1);
+  group.restart(2);
+  EXPECT_FALSE(joins(2));
+}
+
+TEST_F(FiveCopies, APeerThatIsWipedDoesNotLowerTheTargetThatItGave) {
+  group.isolate(3);
+  group.isolate(4);
+  ASSERT_TRUE(commits());
+  const MemoryLog::Image old = log(2).disk();
+  ASSERT_TRUE(commits());
+  kill(0);
+  group.filter = [](CopyId, CopyId, const Message& message) {
+    return std::holds_alternative<Hello>(message) || std::holds_alternative<Report>(message);
+  };
+  group.restart(2, Origin::restarted, old);
+  group.heal();
+  ASSERT_TRUE(group.run_until([&] { return detail(2).starts_with("catching up"); }));
+  group.restart(1, Origin::empty, {});
+  EXPECT_FALSE(joins(2));
+}
+
+TEST_F(FiveCopies, APeerThatHasLostTheClaimGivesNoTarget) {
+  group.proposals_per_step = 0;
+  group.run(30ms);
+  const MemoryLog::Image without_claim = log(1).disk();
+  const StartNumber last_writer = log(2).ballot().wrote_as;
+  Nonce token = 0;
+  bool has_lost_it = false;
+  // It goes on answering, but gets the claim only with a token of its earlier process.
+  group.filter = [&](CopyId from, CopyId to, const Message& message) {
+    const auto* hello = std::get_if<Hello>(&message);
+    if (hello == nullptr || (from != 1 && to != 1)) return true;
+    if (!has_lost_it) token = hello->token;
+    return from != 1 && hello->token == token;
+  };
+  group.cut(0, 2);
+  group.restart(2);
+  ASSERT_TRUE(group.run_until([&] { return log(2).ballot().wrote_as != last_writer; }));
+  has_lost_it = true;
+  group.restart(1, Origin::restarted, without_claim);
+  EXPECT_FALSE(joins(2));
+}
+
+TEST_F(FiveCopies, APlaceIsVacantOnlyOnceAMajorityHasClosedIt) {
+  group.filter = [](CopyId from, CopyId, const Message& message) {
+    return from < 3 || !std::holds_alternative<Census>(message);
+  };
+  group[0].evict(1);
+  group.run(500ms);
+  EXPECT_EQ(log(0).ballot().places[1].stage, Place::Stage::closing);
+  group.filter = {};
+  EXPECT_TRUE(group.run_until([&] { return group[0].status().vacancy().has_value(); }));
+}
+
 TEST_F(FiveCopies, AClaimThatOnlyTheAbsentOneHasEndsNoLaterProcess) {
   for (int round = 0; round < 8; ++round) {
     const MemoryLog::Image before = log(1).disk();
