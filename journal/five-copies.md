@@ -31,3 +31,18 @@ The same runs found that a copy which had been vouched for at its very first sta
 | Five faults planted in the C++ of the quorums | Each fails a scripted test. |
 | The reference port at a quarter of its size on five nodes, one run each, on a host with a load of 200 | 3.43 cores with three copies and 4.76 with five, which is 1.39 times. Both were 100% on time, with a p99.9 of 12 and 22 ms. |
 | The same with five copies, and two nodes killed at once for 3 s of 7 | 97.7% on time, and `--verify` passed. The outage was not timed on a quiet host. |
+
+## The field port while nodes fail
+
+Five nodes in three racks, with logs in memory and syncs of 1 ms. Nodes and vehicles shared eight cores of a host whose others were all busy. A quarter of the port did not fit there even with three copies (77% on time), so these are at a tenth, with 300 vehicles. The figure is the longest that any brake went without a timely decision, in each of three runs.
+
+| Fault | Longest gap |
+|---|---|
+| A rack of two is lost | 10, 20 and 0 ms |
+| Two nodes of different racks die at once | 70, 0 and 10 ms |
+| One dies, and 100 ms later another is killed for 1 s | 190, 80 and 80 ms |
+| All are killed, and four start 1 s later | 2.2, 0.94 and 0.86 s after that start |
+| None: the cores of five copies against three | 1.03, 1.12 and 1.12 times |
+
+Five of those runs had `--verify`, and none had a violation. The first run of each row is from before vehicles dialled the likeliest leader first, and in that batch three copies missed 0.3% in calm.
+One run each at 0.05 and 0.15 gave 1.51 and 1.21 times the cores. At 0.15 the surge filled the eight cores, and gaps reached 2.4 s, or 4.3 s after the start of all four. Apart from the surge, two deaths there cost about 130 ms. Our guess is that a leader died with its heir, so a cold copy had to replay. A second warm follower would cure that, for the price of one more replay, and was not tried.

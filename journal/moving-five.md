@@ -46,4 +46,10 @@ Three variants of the consensus's random test move five copies about ten times a
 | A backup had heard a bench's claims for empty disks, so sound disks counted as replaced, and most as empty. | The shard halts and asks for a vouch, which the test gives. A vouched copy may then claim beside empty disks, as among three. |
 | A copy went on saying that most disks were empty after one had joined. | It says so only while that is true. |
 
-The simulator found that a leader aborted if it closed one place and named another in the same turn.
+With those changes 18,000 fresh seeds passed. So did 6,000 with five copies that stay, and all but one of 18,000 with two or three. That one, 202320 with boot marks and tried disks, never hands the lead back, and failed before this work too.
+
+**The simulator** ran far fewer seeds than we wanted, since the host was full. 1,124 with five copies that move passed, as did 2,102 with five that stay and 1,202 with three that move. Four longer runs were cut off at an unknown count. One seed in those failed: a leader aborted if it closed one place and named another in the same turn, which is mended.
+
+Each of ten faults that we planted in the C++ fails a scripted test, but for one that lets a replaced disk claim beside three that have not joined. That claim marks the disk as empty, so the rule for empty disks then holds it back.
+
+**On real processes**, two nodes of seven die at once and are replaced, and then two more die. A live node and a dead one are also retired. A move was not timed under the port's load.
