@@ -21,6 +21,19 @@
 The find's script, with `when_full = "gap"`, wrote 8 MB/s for 36 s on a disk of 160 MiB. The brake went on deciding with no lag, and the log stayed between 8 and 20 MiB for a quota of 16.
 That quota is 2 s of its messages, and a cut is trimmed only after the next round of snapshots, which may be 2 s away. So a shard whose quota is that small still refuses ingress now and then.
 
+## On three nodes
+
+A lidar sent 4 MB/s to a guard and to an archive that never came, for 40 s, with a quota of 64 MiB. A client sent the guard 700 radar readings meanwhile. The guard's budget was 40 ms. The logs were in memory, and the four cases ran at once on eight cores of a busy host, three times.
+
+| The archive | Decisions missed | Slowest | Radar readings taken | Log at the end |
+|---|---|---|---|---|
+| `"gap"`, 8 MiB | 0 of 4,474 | 18.9 ms | All | 34-39 MiB |
+| The same, with a node killed for 3 s | 0 | 12.6 ms | All | 32-34 MiB |
+| `"gap"`, no allowance | 0 | 18.3 ms | All | 44-47 MiB |
+| `"stop"`, no allowance | 0 | 11.2 ms | 321, and then none | 137 MiB |
+
+Each gap was in `status` and was told to the archive, and `verify` found no violation.
+
 ## What the simulator found
 
 Seeds from 4,500,000 on are cramped, and give their readers small allowances of both kinds. Their applies add, remove and renumber subscribers. Nine of the first 201 failed.
@@ -77,7 +90,24 @@ So the gain is there for whoever sets `skip`, as the field port does, and the re
 |---|---|
 | Gaps on links | The receiver's position, its overtaken ranges, `verify`'s check of links and a change's hand-over would each need the cut. The one known issue of that kind, `waiting-ledger-stops-remote-guard`, has a `complete` reader, which may have no gap anyway. It needs a position for each channel of a link. |
 | `large-waiter-keeps-shard-full` | It is about draining a shard's own federates, which no allowance covers. |
-| Room that a node sets aside for stated allowances | The fixed 128 MiB stays. It covers uncommitted work and senders' windows, which exist with no allowance stated, so an allowance cannot replace it. A bulk shard already leaves a ninth of its disk. |
+| Room that a node sets aside for stated allowances | The fixed 128 MiB stays. It covers uncommitted work and senders' windows, which exist with no allowance stated, so an allowance cannot replace it. I took the ninth of its disk that a bulk shard leaves to be enough, and [it is not](#a-bulk-backlog-takes-the-room). |
 | The hours that an allowance lasts, in `check` | The plan has no sizes of messages. |
+
+### A bulk backlog takes the room
+
+One node had a disk of 400 MiB, a guard whose archive was away at 2 MB/s, and a bulk shard whose subscriber was away at 10 MB/s. Each case ran once for 60 s.
+
+| The archive | Alone | Beside the bulk backlog |
+|---|---|---|
+| `"gap"`, 100 MiB | It kept 106 MiB, and no reading was refused. | It kept 16 MiB, and 5 readings were refused, from 28 s on. |
+| `"stop"`, 200 MiB | No reading was refused. | Readings were refused from 28 s on, with about 57 MiB used. |
+
+Both shards lower their quotas by the same 128 MiB, so the one that writes faster takes the room. That is `bulk-backlog-takes-allowance`.
+
+| Weighed | Verdict |
+|---|---|
+| A smaller reserve for the quota of a shard with deadlines | By the formula, 64 MiB would give the second case about 110 MiB. It keeps no allowance, and spends room that is there for work in flight. |
+| Bulk logs report less free space, by the unused allowances | A follower does not know allowances that `apply` has set. One that is larger than the disk would stop all billing at once. |
+| Each copy holds its unused allowance in a file, as [a change does](stop-without-a-node.md#room) | It is the one to build, since leaders and other programs then see the true room with no new message. It needs the allowances on followers, a limit for small disks, and the simulator's own account of room. |
 
 A client that misses a whole generation asks for a subscriber's outputs in that one, which knows only its plan. For one that was added live, it may then pass on again what it had not acknowledged, with the same ids. That was read, and not tried.

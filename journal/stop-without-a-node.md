@@ -30,7 +30,7 @@ It is Paxos over the files that nodes already offer each other. A keeper's stand
 
 A node that missed the stop still runs the old generation, alone. It used to forget the order when that lapsed. It now keeps it, and watches the keepers until it knows the verdict. That also replaced the rule by which a question for its export stood for the order to exit.
 
-The exports must be a majority of each shard without any one that may be old, and only copies that have the stop count. A copy without it may have lost its place, and the absent node could then go on with a backup of the third.
+The exports must be a majority of each shard without any one that may be old, or that may have lost its place, since the absent node could then go on with a backup of the third. I first counted only copies that have the stop, which would have refused a change for a follower that merely lagged.
 
 ## The first start
 

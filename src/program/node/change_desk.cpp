@@ -23,9 +23,9 @@ ChangeDesk::ChangeDesk(const folder::DataFolder& folder, const net::Station& sta
     const bool was_prepared = exists(prepared);
     if (!was_prepared && !exists(withdrawn_order())) return;
     auto pending = folder::load<PendingChange>(was_prepared ? prepared : withdrawn_order(), 0);
-    if (pending.order.before != folder.identity()) return;
+    const bool is_outdated = pending.order.before != folder.identity();
     held_.emplace(std::move(pending), folder.node_name(), station).has_withdrawn = !was_prepared;
-    withdraw();
+    is_outdated ? forget() : withdraw();
   } catch (const std::exception& error) {
     station.warn(fmt::format("it cannot take up the last order for a change: {}", error.what()));
   }

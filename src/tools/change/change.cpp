@@ -3,7 +3,6 @@
 #include <random>
 #include <set>
 
-#include "change/agreement.hpp"
 #include "change/carried_modules.hpp"
 #include "change/pending.hpp"
 #include "change/read_folders.hpp"
@@ -326,24 +325,7 @@ protocol::GenerationEnd end_of(const std::vector<Export>& exports) {
 Coverage coverage_of(const std::vector<Export>& exports) {
   if (std::ranges::all_of(exports, [](const Export& each) { return each.plan.empty(); }))
     return Coverage::too_few;
-  std::map<ShardId, std::vector<std::pair<const SavedShard*, bool>>> copies;
-  for (const Export& each : exports) {
-    for (const SavedShard& copy : each.shards) {
-      if (copy.last > 0) copies[copy.id].emplace_back(&copy, each.is_current);
-    }
-  }
-  Coverage coverage = Coverage::enough;
-  for (const Plan plan = ending_plan(exports).first; const ShardSpec& shard : plan.shards) {
-    auto& its = copies[shard.id];
-    if (its.size() <= shard.copies.size() / 2) return Coverage::too_few;
-    // One without the stop may have lost its place, and the others could then go on without it.
-    const auto end = [](const auto& each) { return std::pair{each.first->term, each.first->last}; };
-    const std::optional<Tag> stop = std::ranges::max(its, {}, end).first->tables.stop;
-    std::erase_if(its, [&](const auto& each) { return each.first->tables.stop != stop; });
-    const auto current = std::ranges::count_if(its, [](const auto& each) { return each.second; });
-    if (!is_quorum(its.size(), current, shard.copies.size())) coverage = Coverage::doubtful;
-  }
-  return coverage;
+  return coverage_of(ending_plan(exports).first, exports);
 }
 
 Plan with_nodes_in_force(Plan plan, const NodeList& list) {

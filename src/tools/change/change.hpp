@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "change/carry.hpp"
+#include "change/coverage.hpp"
 #include "change/node_folder.hpp"
 #include "config/load.hpp"
 #include "protocol/directory.hpp"
@@ -63,9 +64,7 @@ Combined restore(Backup backup, const std::filesystem::path& data, const std::fi
 /// Its cluster gains the added nodes, and marks the retired ones.
 Plan with_nodes_in_force(Plan plan, const NodeList& list);
 
-enum class Coverage : std::uint8_t { too_few, doubtful, enough };
-/// Whether a change may do without the other nodes, which may be running. It is `doubtful` if each shard has
-/// a majority here, but only by counting a disk that may be old, or one that has missed the stop.
+/// By the plan that they carry.
 Coverage coverage_of(const std::vector<Export>& exports);
 
 /// By the copy of each shard that ends last, which is the one that the change goes by.
