@@ -4,10 +4,17 @@
 
 #include "base/enumerators.hpp"
 #include "protocol/directory.hpp"
+#include "tagwarden/client_error.hpp"
 
 namespace tw::client {
 
 class Hub;
+
+struct OtherType : ClientError {
+  OtherType(protocol::PortEntry changed, const std::string& reason)
+      : ClientError(reason), port(std::move(changed)) {}
+  protocol::PortEntry port;
+};
 
 /// All that a client may take the bytes of a port's messages to mean. Any thread may use it.
 class PortType {
@@ -28,7 +35,11 @@ class PortType {
 
   /// Adds to what it knows.
   void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
-  /// Throws ClientError unless `port`, which is among those of a later generation, means the same.
+  /// From now on it may use those of the fields.
+  void learn_fields(const Facts& facts);
+  /// Whether the answer lacks a name of the program's, which only the node that keeps the table may know.
+  [[nodiscard]] bool needs_all_names(const protocol::Ports& later, const protocol::PortEntry& port) const;
+  /// Throws OtherType unless `port`, which is among those of a later generation, means the same.
   void require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const;
 
  private:
@@ -36,6 +47,7 @@ class PortType {
 
   const std::shared_ptr<const Schema> schema_;
   mutable std::mutex mutex_;
+  Facts fields_;
   std::vector<SharedFacts> told_;  // The latest is last.
   std::vector<SharedFacts> declared_;
 };

@@ -17,7 +17,7 @@ concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<
     std::same_as<T, protocol::ForceOff> || std::same_as<T, protocol::TakeSeat> ||
     std::same_as<T, protocol::Readmit> || std::same_as<T, protocol::TellClock> ||
     std::same_as<T, protocol::Resend> || std::same_as<T, protocol::FindSeats> ||
-    std::same_as<T, protocol::TellCommands>;
+    std::same_as<T, protocol::TellCommands> || std::same_as<T, protocol::TellMisfit>;
 
 /// Decides when parcels and clients' messages enter a shard. As a rule that is at once. But a swamped shard
 /// takes in only a little more than it has run, since deep queues would fill memory and slow it further. A
@@ -41,6 +41,7 @@ class Admission {
   /// For as long as the present stop stands. A client that works off a backlog would keep it from its rest.
   void turn_away_late_tags() { closed_stop_ = parts_.state.stop; }
   [[nodiscard]] const IngressDesk& ingress() const { return ingress_; }
+  IngressTypes& ingress_types() { return ingress_.types(); }
 
   /// Frames wait that the shard now needs.
   [[nodiscard]] bool has_due() const {
