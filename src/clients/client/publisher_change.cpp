@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/known_names.hpp"
 #include "client/session_publisher.hpp"
 #include "model/session_homes.hpp"
 
@@ -71,21 +72,32 @@ bool SessionPublisher::cross(Hub& successor) {
     forget_removed_seats(successor);
     found = find_routes(successor);
   }
-  return hub_->run([&] {
+  const auto move = [&] {
     if (std::ranges::count(routes_, false, &Route::is_removed) != std::ssize(found.ports)) return false;
     settle_by(change);
     move_lanes(successor, found);
     return true;
-  });
+  };
+  try {
+    return hub_->run(move);
+  } catch (const OtherType& error) {
+    refuse_type(successor, error.port, error.what());
+  }
 }
 
 protocol::Ports SessionPublisher::find_routes(Hub& successor) const {
   protocol::FindPorts names;
+  std::vector<std::shared_ptr<PortType>> types;
   for (const std::scoped_lock lock(mutex_); const Route& route : routes_) {
-    if (!route.is_removed) names.patterns.push_back(route.name);
+    if (route.is_removed) continue;
+    names.patterns.push_back(route.name);
+    types.push_back(route.type);
   }
   protocol::Ports found = successor.find_ports(names, nullptr, {});
   if (found.ports.size() != names.patterns.size()) throw ClientError(outdated_client);
+  for (std::size_t each = 0; each < types.size(); ++each) {
+    if (types[each]->needs_all_names(found, found.ports[each])) return require_all_names(successor, names);
+  }
   return found;
 }
 

@@ -1,7 +1,16 @@
 #include "os/crowding.hpp"
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <fstream>
+#include <limits>
+#include <memory>
 
 namespace tw::os {
 namespace {
@@ -18,11 +27,32 @@ constexpr Duration most_debt = 60ms;
 }  // namespace
 
 Duration time_kept_waiting() {
-  thread_local std::ifstream counts{"/proc/thread-self/schedstat"};
-  Duration::rep running = 0;
-  Duration::rep waiting = 0;
-  counts.seekg(0) >> running >> waiting;
-  return Duration{waiting};
+  // A client's thread asks too, and its program's children must not inherit the file.
+  thread_local const std::unique_ptr<std::FILE, int (*)(std::FILE*)> counts{
+      std::fopen("/proc/thread-self/schedstat", "re"), std::fclose};
+  std::array<char, 64> text{};
+  if (!counts || ::pread(::fileno(counts.get()), text.data(), text.size() - 1, 0) <= 0) return {};
+  const char* const after_running = std::strchr(text.data(), ' ');
+  return Duration{after_running == nullptr ? 0 : std::strtoll(after_running, nullptr, 10)};
+}
+
+Duration idle_time() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  std::ifstream file{"/proc/stat"};
+  const auto next_line = [&] {
+    return !file.ignore(std::numeric_limits<std::streamsize>::max(), '\n').eof();
+  };
+  // After the total, lines read "cpuN user nice system idle ...".
+  std::int64_t ticks = 0;
+  while (next_line() && file.get() == 'c' && file.get() == 'p' && file.get() == 'u') {
+    std::size_t processor = 0;
+    std::int64_t busy = 0;
+    std::int64_t idle = 0;
+    if (file >> processor >> busy >> busy >> busy >> idle && CPU_ISSET(processor, &allowed)) ticks += idle;
+  }
+  return Duration{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * ticks /
+         std::max(CPU_COUNT(&allowed), 1);
 }
 
 bool Crowding::is_crowded(Duration now) {

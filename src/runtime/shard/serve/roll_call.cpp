@@ -16,9 +16,11 @@ constexpr std::size_t posts_told = 32;
 
 RollCall::RollCall(const LeaderParts& parts, const IngressDesk& ingress, const Subscriptions& subscriptions)
     : parts_(parts), ingress_(ingress) {
-  for (const auto& [seat, certificate, tag] : subscriptions.last_sent()) {
+  for (const auto& [seat, certificate, tag, slowest] : subscriptions.last_sent()) {
     Time& latest = seat != none ? commands_by_seat_[seat] : commands_by_certificate_[certificate];
     latest = std::max(latest, tag);
+    if (const std::optional<Passage> command = slowest->at(now_); command && seat != none)
+      slowest_by_seat_[seat] = *command;
   }
   commands_by_certificate_.erase("");
   for (std::uint32_t port = 0; port < parts.spec.federates.size(); ++port) {
@@ -28,6 +30,39 @@ RollCall::RollCall(const LeaderParts& parts, const IngressDesk& ingress, const S
     } else if (!parts.state.members[port].ended) {
       look_at({&port, 1});
     }
+  }
+  if (!ingress.misfits().all().empty()) look_at_misfits();
+}
+
+void RollCall::look_at_misfits() {
+  // A roamer takes its seat again before each refusal.
+  constexpr Duration one_try = std::chrono::seconds{1};
+  std::map<Misfits::Key, Misfits::Misfit> misfits = ingress_.misfits().all();
+  std::erase_if(misfits,
+                [this](const auto& each) { return now_ - each.second.last > Misfits::remembered_for; });
+  const auto refuse = [this](protocol::Post post, const Misfits::Misfit& misfit) {
+    post.state = Attendance::refused;
+    post.away_for = std::max(now_ - misfit.first, Duration{});
+    post.refusal = misfit.reason;
+    refused_.push_back(std::move(post));
+  };
+  std::erase_if(seen_, [&](const Seen& seen) {
+    const FederateSpec& port = parts_.spec.federates[seen.port];
+    const auto found =
+        misfits.extract(port.is_in_pool() ? Misfits::Key{port.seat.value().pool, vehicle_of(seen)}
+                                          : Misfits::Key{{}, port.name});
+    if (!found || seen.state == Attendance::forced_off || seen.heard_at > found.mapped().last + one_try)
+      return false;
+    refuse(describe(seen), found.mapped());
+    return true;
+  });
+  for (const auto& [key, misfit] : misfits) {
+    const auto& [pool, name] = key;
+    const std::string_view own_key = pool.empty() ? key_of(name) : std::string_view{};
+    refuse({.vehicle = own_key.empty() ? name : std::string{own_key},
+            .pool = pool,
+            .name = pool.empty() ? name : ""},
+           misfit);
   }
 }
 
@@ -39,6 +74,7 @@ void RollCall::look_at(std::span<const std::uint32_t> ports) {
   for (const std::uint32_t port : ports) {
     const IngressDesk::Contact contact = ingress_.last_contact(port);
     heard = std::max(heard, contact.at);
+    seen.heard_at = std::max(seen.heard_at, contact.at);
     if (contact.caller != nullptr) seen.caller = contact.caller;
     if (!parts_.spec.federates[port].ingress.client_tags) continue;
     owes_progress = true;
@@ -85,6 +121,19 @@ std::string_view RollCall::vehicle_of(const Seen& seen) const {
   return port.keyed() ? key_of(port.name) : port.name;
 }
 
+/// The slowest reading and the oldest command that the vehicle got stand in for those of this command.
+std::optional<protocol::Stages> RollCall::stages_of_slowest(const Seen& seen) const {
+  const auto found = slowest_by_seat_.find(seen.port);
+  if (found == slowest_by_seat_.end() || !seen.commands) return std::nullopt;
+  const Passage& command = found->second;
+  const Duration until_sent = std::max(command.took(), Duration{});
+  const Duration until_sealed = std::clamp(command.sealed - command.tag, Duration{}, until_sent);
+  const std::optional<Passage> reading = seen.caller->readings.at(now_);
+  const Duration uplink = reading ? std::clamp(reading->took(), Duration{}, until_sealed) : until_sealed;
+  return protocol::Stages{uplink, until_sealed - uplink, until_sent - until_sealed,
+                          std::clamp(seen.commands->worst_age, until_sent, forever / 2) - until_sent};
+}
+
 protocol::Post RollCall::describe(const Seen& seen) const {
   const FederateSpec& port = parts_.spec.federates[seen.port];
   const history::Absence* bar = parts_.tables.absences.bar_on(port.name);
@@ -96,11 +145,12 @@ protocol::Post RollCall::describe(const Seen& seen) const {
           .forced_by = bar != nullptr ? bar->by : "",
           .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
           .command_age = seen.command_age,
-          .commands = seen.commands};
+          .commands = seen.commands,
+          .slowest = stages_of_slowest(seen)};
 }
 
 protocol::Fleet RollCall::all() const {
-  protocol::Fleet fleet;
+  protocol::Fleet fleet{refused_};
   for (const Seen& seen : seen_) fleet.posts.push_back(describe(seen));
   for (const auto& [name, absence] : parts_.tables.absences.by_name()) {
     if (absence.pool.empty()) continue;
@@ -117,6 +167,7 @@ protocol::Fleet RollCall::all() const {
 protocol::FleetStanding RollCall::summary() const {
   protocol::FleetStanding sum;
   const auto count = [&](Attendance state) { ++sum.posts.at(static_cast<std::size_t>(state)); };
+  sum.posts.at(static_cast<std::size_t>(Attendance::refused)) = refused_.size();
   std::vector<const Seen*> silent;
   std::vector<const Seen*> starved;
   for (const Seen& seen : seen_) {

@@ -182,7 +182,7 @@ bool Subscriptions::skip_cut(Feed& feed, Duration now) {
       feed.place.cursor < tables_.acknowledged[feed.durable])
     return true;
   if (cut->entry > parts_.gate.released()) return false;
-  if (!feed.unsent.empty()) speak(feed, now, std::nullopt);
+  if (!feed.unsent.empty()) speak(feed, now);
   feed.place.cursor = cut->end;
   reply(parts_.network, feed.client, protocol::Skipped{cut->from, cut->end, cut->lost});
   return true;
@@ -236,6 +236,11 @@ void Subscriptions::on_recalled(WorkerAddress from, const Recalled& answer, Dura
 bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t& scanned) {
   history::Cursor& cursor = feed.place.cursor;
   const Index from = cursor.index;
+  // An excerpt may outlive its entry. One who began there would find the next gone, and begin there again.
+  if (feed.place.seeking && from < head_) {
+    const auto entry = from >= parts_.log.first() ? parts_.log.read(from) : std::nullopt;
+    if (!entry || entry->thin) return false;
+  }
   std::uint64_t read = 0;
   std::uint64_t walked = 0;
   for (Index entries_read = 0; cursor.index < head_ && walked < scanned_bytes_per_poll;
@@ -254,6 +259,7 @@ bool Subscriptions::read_excerpts(Feed& feed, Index least_entries, std::uint64_t
         continue;
       feed.unsent.add(each.channel, each.tag, excerpt->payload_of(each), {cursor.index, taken});
       feed.last_tag = each.tag.time;
+      feed.slowest.add({each.tag.time, excerpt->sealed, parts_.engine.now()});
       walked += cache_line_bytes + each.size;
     }
   }
@@ -374,6 +380,8 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   // Copies count as well, or many subscribers to the same outputs would multiply the work of a poll.
   std::size_t bytes = entry->payload->size();
   find_wanted(*entry->payload);
+  ByteView batch = *entry->payload;
+  const Time sealed = wanted_.empty() ? Time{} : history::take_header(batch).sealed;
   for (std::size_t position = 0; position < wanted_.size(); ++position) {
     fetch_readers_of(position + feeds_fetched_ahead);
     const history::Emit& emit = wanted_[position];
@@ -384,6 +392,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
       if (feed->unsent.empty()) gathering_.push_back(feed);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       feed->last_tag = emit.tag.time;
+      feed->slowest.add({emit.tag.time, sealed, parts_.engine.now()});
       bytes += emit.payload.size();
     }
   }
@@ -397,14 +406,34 @@ std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
   std::vector<LastSent> all;
   for (const auto& [client, feed] : feeds_) {
     if (feed.last_tag != Time::min() && feed.until == Tag::never())
-      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag});
+      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag,
+                     &feed.slowest});
   }
   return all;
 }
 
-void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped_after) {
-  const std::optional<Tag> at_stop =
-      stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
+std::vector<protocol::Reader> Subscriptions::readers_of(std::vector<Channel> channels) const {
+  std::vector<protocol::Reader> readers;
+  if (channels.empty()) return readers;
+  std::ranges::sort(channels);
+  for (const auto& [client, feed] : feeds_) {
+    const auto read = std::ranges::find_if(
+        feed.reading.channels(), [&](Channel each) { return std::ranges::binary_search(channels, each); });
+    if (read == feed.reading.channels().end() || feed.until != Tag::never()) continue;
+    readers.push_back({feed.tenure != nullptr ? feed.tenure->holder
+                       : feed.name.empty()    ? feed.certificate
+                                              : feed.name,
+                       parts_.spec.channel_name(*read)});
+  }
+  return readers;
+}
+
+std::optional<Tag> Subscriptions::stop_before(Index index) const {
+  return stopped_after_ && index > *stopped_after_ ? state_.stop : std::nullopt;
+}
+
+void Subscriptions::speak(Feed& feed, Duration now) {
+  const std::optional<Tag> at_stop = stop_before(feed.in_step ? head_ : feed.place.cursor.index);
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
   feed.unsent.send(parts_.network, feed.client, resume_at(feed), at_stop);
@@ -420,7 +449,7 @@ Duration Subscriptions::send_heartbeats(Duration now) {
     if (is_congested(feed.client)) fall_out_of_step(feed);
     feed.awaits_heartbeat = feed.in_step;
     if (!feed.in_step) continue;
-    speak(feed, now, std::nullopt);
+    speak(feed, now);
     heartbeats_.emplace(feed.speak_at, feed.client);
   }
   return heartbeats_.empty() ? forever : heartbeats_.top().first;
@@ -438,13 +467,15 @@ bool Subscriptions::is_congested(ClientId client) const {
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   follow_renumbering();
   bound_feeds_of_past_holders();
-  if (stopped_after) all_fall_out_of_step();  // Each is to be told when it has had everything.
+  stopped_after_ = stopped_after;
   const Index old_head = head_;
   advance_head();
-  Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
+  // Each is to be told when it has had everything, which it is in its turn.
+  if (std::exchange(stop_at_head_, stop_before(head_)) != stop_before(head_)) all_fall_out_of_step();
+  Duration wake = take_turns(now, 2 * (head_ - old_head));
   if (durable_places_.advance()) wake = now;
   for (Feed* const feed : gathering_) {
-    if (!feed->unsent.empty()) speak(*feed, now, stopped_after);
+    if (!feed->unsent.empty()) speak(*feed, now);
   }
   gathering_.clear();
   end_feeds_of_past_holders();
@@ -452,7 +483,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   return std::min(wake, send_heartbeats(now));
 }
 
-Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries) {
+Duration Subscriptions::take_turns(Duration now, Index least_entries) {
   Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
   std::uint64_t scanned = 0;
   for (auto next = out_of_step_.lower_bound(std::exchange(next_turn_, 0)); next != out_of_step_.end();) {
@@ -475,12 +506,12 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
     } else {
       progress = catch_up(feed, least_entries, scanned);
     }
-    speak(feed, now, stopped_after);
+    speak(feed, now);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
     if (progress == Reading::Progress::lost) {
       refuse_lost(client, feed);
       forget(client);
-    } else if (!stopped_after) {
+    } else {
       try_to_get_in_step(feed);
     }
   }
