@@ -223,7 +223,10 @@ TEST_F(HeirsReplay, CatchesUpWithASilentLeaderBeforeItsWaitIsOver) {
   start(10us);
   const ShardId shard = cluster.find("toiler").shard;
   const std::optional<NodeId> home = cluster.leader_of(shard);
+  // Early in a gathering, so that its end cannot be the cause.
+  for (int left = 50; left > 0 && backlog() > 1; --left) cluster.run_for(1ms);
   for (int left = 50; left > 0 && backlog() < 4; --left) cluster.run_for(1ms);
+  ASSERT_GE(backlog(), 4);
   cluster.host(home.value()).pause();
   cluster.run_for(16ms);
   EXPECT_LE(backlog(), 1);
