@@ -92,3 +92,18 @@ The next 52 runs passed, and three of the first 33 had such a gap.
 **`outside.promises_hold_under_faults` failed once**, with eight commands that were `stale` at lags of 53 to 93 ms, under a deadline of at least 100. The record was lost. The only code that marks such a command is that for an [age which is not known](../docs/internals/clocks.md#clocks-and-a-sinks-lag), and on one host that needs a node which has yet to hear a peer since it started. The check now allows it from a start until `status` has twice found every node up and every shard current. This is by reading: it did not come again in about 30 runs, nor in some 250 kills that were aimed at it.
 
 A failed check now ends with its causes, in lines that a summary of the tests keeps.
+
+## Five copies, stopped changes, growth and C
+
+All of this ran on a crowded host, with a load of 60 to 200 on 32 cores.
+
+| Tried | Result |
+|---|---|
+| Five copies beside dead nodes, power cuts and old or empty disks (`--rooms`), in 13 runs | No promise was broken. |
+| Five copies on seven nodes, with one or two lost until their copies had moved, and crashes and an empty disk around the move | Nothing was lost, and every move ended. Two of six runs never became healthy, since a reader with a maxwait of 20 ms was uninformed. Its inputs were as late in their first 20 s. |
+| A node killed at any moment of an `apply --stop`, and kept dead until work went on | One client hung, as below. With three copies, a second node that restarts meanwhile halts everything until the first is back. The manual says so, though a shard would go on by its boot mark. |
+| Publishers, spools and durable subscribers in C, in three versions of a struct that grows. Each was killed and came back as any version, through 57 applies, rollbacks and stopped changes and 79 kills of nodes. | Each of about 60,000 messages was billed once, in order, with exactly the fields that its sender, ledger and reader all knew. The script was not kept. |
+
+**A client that connected during a change could wait for ever.** It took its plan from a node that still had the earlier one and no confirmed time. It then asked the others for the time by that plan, and they all refused. The bug was older than changes that go on without a node, but such a node now answers with the earlier plan for a moment when it returns. The client now connects again once it meets a later generation.
+
+Not tried: the roamer in C under these faults, growth in C++ modules and the bridge, and retiring nodes beside five copies.
