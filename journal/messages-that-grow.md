@@ -33,6 +33,17 @@ A client may open a port once the field is committed in the deciding shard. The 
 
 The window is real. In the simulator's seeds 1 to 150, 111 applies added fields, 2,123 messages had later fields, and 51 were put off. No seed failed.
 
+## In the field port
+
+`--field --scale 0.1 --nodes 4 --for 24s` ran once with `--grow --verify` and once without, on 8 cores of a busy host, with logs in memory. Half of the 300 vehicles had the earlier brake and move throughout, and the type was rolled back and brought again.
+
+| | Owed | On time | Informed | Fail-safe stops | Ledger |
+|---|---|---|---|---|---|
+| Calm | 653,400 | All | 99.992% | 0 | Not checked |
+| `--grow` | 646,796 | All | 99.995% | 0 | Exact, with 3,517 moves |
+
+That run's plan has the fields from the start, since a vehicle cannot have one before its port does. The first claim of a field is in tests/code/growth_test.cpp and the simulator. The full scale was not run.
+
 ## Who is locked out
 
 Only a client knows its own type, so a shard cannot refuse it for that. The client now tells the port's shard why it gave up, and `fleet` shows that for a minute. The shard takes that only from a certificate that could use the port or the seat.
@@ -48,3 +59,5 @@ Only a client knows its own type, so a shard cannot refuse it for that. The clie
 ## The roamer in Python
 
 Taking the GIL in the roamer's fail-safe would have been ten lines. But a command that is being obeyed as the vehicle lapses must be followed by a second stop, and that would wait for the first call, which waits for the GIL. So it shares the watchdog's way: the write needs no GIL, and `on_lapse` is called from a Python thread.
+
+One vehicle in each language sent a reading and obeyed a command every 10 ms, side by side against one node, for three runs of 1,000 ticks. A tick cost the whole Python process 430, 433 and 484 µs of processor time, and the C++ one 232, 267 and 272 µs. A lone vehicle's threads sleep between ticks, so these are far above a vehicle's share of a fleet's process.
