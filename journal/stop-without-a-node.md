@@ -44,12 +44,12 @@ A node must keep 32 MiB beside them, so that it can still log the stop. Another 
 
 ## Figures
 
-`tests/change/lost_node_test.py` fails one node at an exact rename, while a client publishes 100 messages a second to a durable subscriber. Its sweep brings a kill, a pause and a power cut to the first keeper, the second and a node that is none, at each of 11 stages. The host had a load of about 130, and the folders were in memory. Each case ran once.
+`tests/change/lost_node_test.py` fails one node at an exact rename, while a client publishes 100 messages a second to a durable subscriber. Its sweep brings a kill, a pause and a power cut to the first keeper, the second and a node that is none, at each of 11 stages. The host had a load of 100 to 130, and the folders were in memory. The sweep ran twice, the second time with later work merged in.
 
 | Copies, nodes | Cases after the stop | Median gap | Longest | Made | Books and `verify` |
 |---|---|---|---|---|---|
-| 3, 4 | 81 | 2.45 s | 3.86 s | 75 | Exact |
-| 5, 6 | 81 | 1.77 s | 3.72 s | 75 | Exact |
+| 3, 4 | 81 | 2.45 and 2.20 s | 3.86 and 4.28 s | 75 each time | Exact |
+| 5, 6 | 81 | 1.77 and 1.76 s | 3.72 and 4.15 s | 75 each time | Exact |
 
 The six that were not made are the deaths of the first keeper between the start of its combining and its vote. With no node lost, the gap was 0.9 to 1.1 s. Of the rest, up to 1 s is the wait for the silent node, and then each shard waits an election timeout for its third copy.
 A power cut there loses the rename that was not synced and the boot marks. Only the simulator drops a log's unsynced writes: 900 seeds left nodes out of the exports and of the start, and ended in the same states as a plain restart.
