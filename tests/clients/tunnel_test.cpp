@@ -210,9 +210,10 @@ TEST_F(Tunnels, ATunnelThatWasOnlyIdleIsNotStuckAsSoonAsItsNodeIsSlow) {
   std::unique_ptr<client::Call> call;
   std::promise<void> answered;
   const protocol::Request ping{protocol::GetStatus{.brief = true}};
+  // On a quick path it would at once turn to TCP, where the host answers for the node.
   hub.run([&] {
     tunnel = std::make_shared<client::NodeTunnel>(hub.thread(), hub.topology(), hub.topology().address_of(0),
-                                                  BadRadio{});
+                                                  BadRadio{.delay = 100ms});
     const auto on_frame = [&](ByteView /*status*/) { answered.set_value(); };
     call = tunnel->call(0, {on_frame, [](const std::string& /*cause*/) {}}, client::Carrier::courier, {});
     call->send(ping);
