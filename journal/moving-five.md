@@ -48,7 +48,7 @@ Three variants of the consensus's random test move five copies about ten times a
 
 With those changes 18,000 fresh seeds passed. So did 6,000 with five copies that stay, and all but one of 18,000 with two or three. That one, 202320 with boot marks and tried disks, never hands the lead back, and failed before this work too.
 
-**The simulator** ran far fewer seeds than we wanted, since the host was full. 1,124 with five copies that move passed, as did 2,102 with five that stay and 1,202 with three that move. Four longer runs were cut off at an unknown count. One seed in those failed: a leader aborted if it closed one place and named another in the same turn, which is mended.
+**The simulator** ran far fewer seeds than we wanted, since the host was full. About 1,750 with five copies that move passed, as did 2,403 with five that stay and 1,202 with three that move. Four longer runs were cut off at an unknown count. One seed in those failed: a leader aborted if it closed one place and named another in the same turn, which is mended.
 
 Each of ten faults that we planted in the C++ fails a scripted test, but for one that lets a replaced disk claim beside three that have not joined. That claim marks the disk as empty, so the rule for empty disks then holds it back.
 
