@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/facts.hpp"
+#include "base/growth.hpp"
 #include "change/edited_rows.hpp"
 #include "change/fields.hpp"
 
@@ -24,8 +25,6 @@ template <class T>
 void add(std::vector<T>& all, std::vector<T> more) {
   std::ranges::move(more, std::back_inserter(all));
 }
-
-/// The planner's, and no setting. Only a derived one has leeway.
 
 bool same_widths(const Atlas& before, FederateId was, const Atlas& after, FederateId is) {
   const FederateSpec& old = before.federate(was);
@@ -275,7 +274,7 @@ std::vector<Edit> compare(const abi::TypeInfo& before, const abi::TypeInfo& afte
     edits.push_back({"state migrated", after.name,
                      fmt::format("from version {} to {}", before.state_version, after.state_version)});
   }
-  report(edits, "type changed", after.name, fields.differing(before, after));
+  report(edits, "type changed", after.name, fields.differing(before, with_versions_of(before, after)));
   return edits;
 }
 
