@@ -99,7 +99,7 @@ All of this ran on a crowded host, with a load of 60 to 200 on 32 cores.
 
 | Tried | Result |
 |---|---|
-| Five copies beside dead nodes, power cuts and old or empty disks (`--rooms`), in 13 runs | No promise was broken. |
+| Five copies beside dead nodes, power cuts and old or empty disks (`--rooms`), in 13 runs | Twelve passed. One broke only `progress`, at a load of 160, and its record was deleted unread. Its counts are those of a run that never becomes healthy. |
 | Five copies on seven nodes, with one or two lost until their copies had moved, and crashes and an empty disk around the move | Nothing was lost, and every move ended. Two of six runs never became healthy, since a reader with a maxwait of 20 ms was uninformed. Its inputs were as late in their first 20 s. |
 | A node killed at any moment of an `apply --stop`, and kept dead until work went on | One client hung, as below. With three copies, a second node that restarts meanwhile halts everything until the first is back. The manual says so, though a shard would go on by its boot mark. |
 | Publishers, spools and durable subscribers in C, in three versions of a struct that grows. Each was killed and came back as any version, through 57 applies, rollbacks and stopped changes and 79 kills of nodes. | Each of about 60,000 messages was billed once, in order, with exactly the fields that its sender, ledger and reader all knew. The script was not kept. |
