@@ -108,6 +108,7 @@ TEST_F(Growth, ClientsOfBothVersionsCarryOnThroughARollbackAndACrash) {
   apply("2", "2");
   const auto books = connect().subscribe<LongMove>({.durable = "books"});
   std::vector<Mover<LongMove>> later;
+  later.reserve(addresses_.size());
   for (const std::string& address : addresses_)
     later.emplace_back(Client{{address}, {.timeout = long_enough}});
   later[0].send({2, 900, Cargo{77, Hazard::toxic}});

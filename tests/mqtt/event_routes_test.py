@@ -60,7 +60,7 @@ class EventRoutesTest(Crossing):
         self.start_bridge()
         self.assertEqual(self.name_sent_for(1), "GO")
         self.await_acknowledgement()
-        self.change(orders("CREEP STOP GO"))
+        self.change(orders("CREEP STOP GO"), ["--lock-out"])
         self.assertEqual(self.name_sent_for(1), "STOP")
 
     def test_it_takes_up_a_rotated_password(self):

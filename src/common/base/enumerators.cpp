@@ -99,10 +99,13 @@ const Schema& Enumerators::version_with(const Schema& known, const std::string& 
     }
     return false;
   };
-  if (has_it(known)) return known;
-  const std::scoped_lock lock(mutex_);
-  if (!has_it(longest(known))) ask_for_field(field);
-  return has_it(longest(known)) ? longest(known) : known;
+  const Schema* version = &known;
+  if (!has_it(known)) {
+    const std::scoped_lock lock(mutex_);
+    if (!has_it(longest(known))) ask_for_field(field);
+    if (has_it(longest(known))) version = &longest(known);
+  }
+  return *version;
 }
 
 }  // namespace tw

@@ -52,7 +52,7 @@ struct Printer : tw::Sink {
 #if VERSION == 2
       out << ':' << got->weight_kg.value_or(0);
 #endif
-      out << std::endl;
+      out << '\n';
     });
   }
 };
