@@ -149,7 +149,8 @@ def installed(files: dict[str, str]) -> Iterator[None]:
 
 @contextmanager
 def cluster_of(federation: str, under: str | None = None) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory(dir=under) as folder:
+    # A fail-safe process outlives the crash, and its device may still write here.
+    with tempfile.TemporaryDirectory(dir=under, ignore_cleanup_errors=True) as folder:
         cluster = Cluster(Path(folder), federation)
         try:
             yield cluster
