@@ -32,6 +32,17 @@ It is still needed to tell a full host from a batch job, beside which no process
 **The price** is paid in a slight overload. Starving the normal threads had lent the others a tenth of the host. The gap widens slowly for that reason, so a surge of 3 s loses under a tenth of its time on average. The target of 70% on time in such a spell is missed.
 In each of the slight runs the misses ended with the shortage, and datagrams rose by 1% at most.
 
+## At full size
+
+**The gap does not cure the full field port.** These are 3,000 vehicles on eight nodes for 12 s, with logs in memory and syncs of 1 ms, in turn on 32 cores that ran nothing else. The host withheld 45 to 180 s from each run. The later commit has other changes too.
+
+| | Three runs | On time | Informed | p99.9 |
+|---|---|---|---|---|
+| e2bf3da18 | None had ended after 90 s | | | |
+| 38fcbac79, with the gap | Ended after 64 to 76 s, none with a clean stop | 33.1, 10.4, 9.1% | 5.6, 0.4, 0.4% | 32 to 39 s |
+
+An older build had 32 to 39% on time, so the gap may have lowered that. I had taken the three-core case for a model of this one. It has more vehicles for each core and now stops, so something else goes wrong at full size. That was not traced.
+
 ## What else made overload dearer
 
 These were changed together with the gap, and not timed by themselves.
