@@ -508,6 +508,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Retired nodes took a backlog's code with them](bug-retired-nodes-took-backlogs-code.md)
 - [A shard that was down made up its outage with withdrawn code](bug-downed-shard-runs-withdrawn-code.md)
 - [Two seeds fail on records, and were not traced](bug-two-untraced-seeds.md)
+- [A new leader keeps an inherited hold for 20 ms](bug-inherited-hold-lasts-too-long.md)
+- [On a lossy network, the lead does not go home](bug-lead-stays-away-on-lossy-network.md)
 - [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)

@@ -112,5 +112,5 @@ At 4.5 million messages a second on eight cores, a run was 0.7 s late and sent 9
 - With 750 vehicles on eight cores, which is the full size's share, one run was 94.9% on time, and all its misses were in the surge. The workers took 31 µs there, and the logs 6.
 - Intake meets its misses one frame at a time, for about 2 µs. Fetching for the next frame would hide them.
 - The vehicles' timekeepers outrank their threads too. As equals they made all threads 3% cheaper, but they must outrank them.
-- Seed 5700448 of the simulator fails at 0dcfb357 too: a restarted shard with one copy calls its overruns capped, and the checker finds no cause. It was not traced.
+- Seed 5700448 of the simulator fails at 0dcfb357 too: a restarted shard with one copy calls its overruns capped, and the checker finds no cause. It is [an inherited hold](bug-inherited-hold-lasts-too-long.md).
 - Each committed entry is scanned three times, for about 1 µs.

@@ -46,7 +46,7 @@ Three variants of the consensus's random test move five copies about ten times a
 | A backup had heard a bench's claims for empty disks, so sound disks counted as replaced, and most as empty. | The shard halts and asks for a vouch, which the test gives. A vouched copy may then claim beside empty disks, as among three. |
 | A copy went on saying that most disks were empty after one had joined. | It says so only while that is true. |
 
-With those changes 18,000 fresh seeds passed. So did 6,000 with five copies that stay, and all but one of 18,000 with two or three. That one, 202320 with boot marks and tried disks, never hands the lead back, and failed before this work too.
+With those changes 18,000 fresh seeds passed. So did 6,000 with five copies that stay, and all but one of 18,000 with two or three. That one, 202320 with boot marks and heirs, [never hands the lead back](bug-lead-stays-away-on-lossy-network.md), and failed before this work too.
 
 **The simulator** ran far fewer seeds than we wanted, since the host was full. About 1,750 with five copies that move passed, as did 2,403 with five that stay and 1,202 with three that move. Four longer runs were cut off at an unknown count. One seed in those failed: a leader aborted if it closed one place and named another in the same turn, which is mended.
 

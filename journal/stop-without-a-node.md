@@ -21,7 +21,7 @@
 It is Paxos over the files that nodes already offer each other. A keeper's standing is its promise and its vote, and the others poll it. So there is no new message, and the rule is one pure function that a random test drives.
 
 - **One disk may be old.** A keeper that has been started again cannot tell, so a quorum with it takes one more. The random test found two verdicts at seed 45 without that. A process's random number is part of its round, or such a leader could propose twice in one.
-- **What shows that a node is current** is that its processes have replaced each other since it took the order. A mark on tmpfs would also cover a killed process beside a dead node. That is a second failure within two seconds, and was left.
+- **What shows that a node is current** is that its processes have replaced each other since it took the order. A mark on tmpfs would also cover a killed process beside a dead node. That is a second failure within two seconds, and was [left](#not-done).
 - **A leader that ends while it combines is not replaced.** A migration that crashes would otherwise end one keeper after another. One that only falls silent is replaced.
 - **A withdrawal is no vote.** My first sketch counted it as a promise in every round. Two keepers that had voted and restarted then needed the third, which could never accept. A withdrawn keeper now joins as any other, and only gives no export.
 - **A majority of withdrawals refuses even if a vote for the change is in sight.** I first let the vote win. After `change cancel`, a keeper that came back days later would then have had the others install the old change.
@@ -57,5 +57,6 @@ A power cut there loses the rename that was not synced and the boot marks. Only 
 ## Not done
 
 - A shard that is pinned to the lost node cannot reach the stop, so the others stand until `--timeout` if it fails just then.
+- With three keepers, a killed process beside a dead node halts everything, though a shard would go on by its boot mark. The restarted keeper may be old, so a quorum with it takes all three. In tests/known_issues/operations/restart-beside-dead-node-halts-change both faults come before the verdict. Nothing ran for 40 s, and `status` got no answer from the two live nodes. Once the third was back the shards ran, and the three messages from before were there. A restart after the verdict was not tried, nor were five copies. A mark for the standing on tmpfs should mend it.
 - `up` starts its nodes again together, and so still wants every export.
 - A plain subscriber that was out of touch reads its rest from a log that ends exactly where the verdict says. If only the lost node has one, it waits for that node. That was read, and not tried.

@@ -15,7 +15,7 @@ def main(seed, symptom):
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     shown = [line for line in run.stdout.splitlines() if symptom in line]
     if not shown and "--control" not in sys.argv:
-        print("the seed showed it in version 0.4.0, and now makes another run")
+        print("the seed showed it in an earlier build, and now makes another run")
         sys.exit(2)
     print((shown or run.stdout.splitlines())[-1])
     sys.exit(1 if shown else 2 if run.returncode else 0)
