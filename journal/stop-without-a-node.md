@@ -21,7 +21,7 @@
 It is Paxos over the files that nodes already offer each other. A keeper's standing is its promise and its vote, and the others poll it. So there is no new message, and the rule is one pure function that a random test drives.
 
 - **One disk may be old.** A keeper that has been started again cannot tell, so a quorum with it takes one more. The random test found two verdicts at seed 45 without that. A process's random number is part of its round, or such a leader could propose twice in one.
-- **What shows that a node is current** is that its processes have replaced each other since it took the order. A mark on tmpfs would also cover a killed process beside a dead node. That is a second failure within two seconds, and was left.
+- **What shows that a node is current** is that its processes have replaced each other since it took the order. A mark on tmpfs would also cover a killed process beside a dead node. That is a second failure within two seconds, and was [left](#not-done).
 - **A leader that ends while it combines is not replaced.** A migration that crashes would otherwise end one keeper after another. One that only falls silent is replaced.
 - **A withdrawal is no vote.** My first sketch counted it as a promise in every round. Two keepers that had voted and restarted then needed the third, which could never accept. A withdrawn keeper now joins as any other, and only gives no export.
 - **A majority of withdrawals refuses even if a vote for the change is in sight.** I first let the vote win. After `change cancel`, a keeper that came back days later would then have had the others install the old change.
@@ -30,7 +30,7 @@ It is Paxos over the files that nodes already offer each other. A keeper's stand
 
 A node that missed the stop still runs the old generation, alone. It used to forget the order when that lapsed. It now keeps it, and watches the keepers until it knows the verdict. That also replaced the rule by which a question for its export stood for the order to exit.
 
-The exports must be a majority of each shard without any one that may be old, and only copies that have the stop count. A copy without it may have lost its place, and the absent node could then go on with a backup of the third.
+The exports must be a majority of each shard without any one that may be old, or that may have lost its place, since the absent node could then go on with a backup of the third. I first counted only copies that have the stop, which would have refused a change for a follower that merely lagged.
 
 ## The first start
 
@@ -44,12 +44,12 @@ A node must keep 32 MiB beside them, so that it can still log the stop. Another 
 
 ## Figures
 
-`tests/change/lost_node_test.py` fails one node at an exact rename, while a client publishes 100 messages a second to a durable subscriber. Its sweep brings a kill, a pause and a power cut to the first keeper, the second and a node that is none, at each of 11 stages. The host had a load of about 130, and the folders were in memory. Each case ran once.
+`tests/change/lost_node_test.py` fails one node at an exact rename, while a client publishes 100 messages a second to a durable subscriber. Its sweep brings a kill, a pause and a power cut to the first keeper, the second and a node that is none, at each of 11 stages. The host had a load of 100 to 130, and the folders were in memory. The sweep ran twice, the second time with later work merged in.
 
 | Copies, nodes | Cases after the stop | Median gap | Longest | Made | Books and `verify` |
 |---|---|---|---|---|---|
-| 3, 4 | 81 | 2.45 s | 3.86 s | 75 | Exact |
-| 5, 6 | 81 | 1.77 s | 3.72 s | 75 | Exact |
+| 3, 4 | 81 | 2.45 and 2.20 s | 3.86 and 4.28 s | 75 each time | Exact |
+| 5, 6 | 81 | 1.77 and 1.76 s | 3.72 and 4.15 s | 75 each time | Exact |
 
 The six that were not made are the deaths of the first keeper between the start of its combining and its vote. With no node lost, the gap was 0.9 to 1.1 s. Of the rest, up to 1 s is the wait for the silent node, and then each shard waits an election timeout for its third copy.
 A power cut there loses the rename that was not synced and the boot marks. Only the simulator drops a log's unsynced writes: 900 seeds left nodes out of the exports and of the start, and ended in the same states as a plain restart.
@@ -57,5 +57,6 @@ A power cut there loses the rename that was not synced and the boot marks. Only 
 ## Not done
 
 - A shard that is pinned to the lost node cannot reach the stop, so the others stand until `--timeout` if it fails just then.
+- With three keepers, a killed process beside a dead node halts everything, though a shard would go on by its boot mark. The restarted keeper may be old, so a quorum with it takes all three. In tests/known_issues/operations/restart-beside-dead-node-halts-change both faults come before the verdict. Nothing ran for 40 s, and `status` got no answer from the two live nodes. Once the third was back the shards ran, and the three messages from before were there. A restart after the verdict was not tried, nor were five copies. A mark for the standing on tmpfs should mend it.
 - `up` starts its nodes again together, and so still wants every export.
 - A plain subscriber that was out of touch reads its rest from a log that ends exactly where the verdict says. If only the lost node has one, it waits for that node. That was read, and not tried.
