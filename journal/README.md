@@ -537,6 +537,7 @@ None of these is in the tree.
 | Real-time threads step down together | 3b376d990 | 6ed31a361 | [Takeovers in a slight overload](full-hosts.md#options) |
 | A line paces its readings | 97578b0c0 | ef29a06d2 | [Dearer for the nodes, and less informed](ticks.md#every-datagram-beyond-two) |
 | Letting a surge's readings share a datagram | 9eff7f31a | 055ac25c9 | [It saved a ninth of the vehicles' cost in a surge, and more readings were late](dense-vehicles.md#sharing-datagrams-in-a-surge) |
+| A seat's connection counts in its node's load | d6f3cc2b7 | 292d40eb7 | [It showed no gain on 40 machines](separate-machines.md#the-field-port-beside-the-bare-probe) |
 | A crowded heir pauses its replay | ca523383 | bebdc297 | [No clear gain, and a slower takeover](shedding.md#pausing-a-crowded-heir) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

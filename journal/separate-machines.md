@@ -214,8 +214,74 @@ Vehicles have since got lines of their own and a flat core, and fewer nodes lead
 The second is the same for 3,000 on 40, where a zone has 200 vehicles. One box cannot answer either, since its packets cost almost nothing and its clocks agree.
 The first runs left a third: how much is lost to the surge, to real-time priority, to heirs, and to leading on only half of the nodes.
 
+Every machine had four cores. There were 8 nodes and 4 hosts for 750 vehicles, and 24 and 16 for 3,000. The network made a vehicle's round trip 4 to 6 ms, and lost 1% each way. Runs took 14 s, and chrony kept the clocks within about 1 ms.
+
+| On time at the vehicles, %, in turn | The probe | Without the surge | With it |
+|---|---|---|---|
+| 750, 0dcfb357e | 98.9, 99.2, 94.8 | | 68.9, 94.5, 65.4 |
+| 750, 292d40eb7, on other machines | 99.97, 99.4, 95.2 | 96.4, 90.9, 88.7 | 89.3, 82.0, 83.2 |
+| 3,000, 292d40eb7 | 85.0, 93.4, 99.8 | 63.7, 72.0, 76.9 | 58.7, 52.6, 60.9 |
+
+**The target is missed at both sizes.** By the medians, and without the surge, which the probe lacks, the port misses 15 and 4 times as much. The two rows for 750 had other seeds and hosts, so they show no gain. Late readings were not counted as the probe counts them.
+
+We have no stamps for each stage. This is what the logs, the threads' times and the profiles show.
+
+| Where | Evidence |
+|---|---|
+| The vehicles' hosts | With 187 vehicles the library took 55 to 70% of a core, where the probe took 32. The hosts withhold more from a busier machine. One that lost 1.7 of its 4 cores made readings late in every zone, and a run in which that happened had 7% misses while the yard had none. A real vehicle has its own computer. |
+| The surge | In the best early run, 99.4% of the misses lay in the surges. A leader's packets went from 38,000 a second to 90,000. |
+| Busy leaders are deposed | Each run with 3,000 had 45 to 89 takeovers, with no fault. In one with 750, two shards changed nodes six times in a second. |
+| The yard | Its median lag was 86 to 98 ms of 100, since a hop on the grid takes 5 or 10 ms and is given 5.5. So it times out with no late vehicle. Without it, 78 to 96% of the seats' steps were informed at 750, and with it 34 to 66%. The report now has both figures. |
+| The tunnel | It takes about a core of each machine, and its threads wait behind our real-time ones. |
+
+These single runs of 750 with the surge were on a third cluster, whose hosts withheld up to 2.3 cores from changing machines. They rule out only a large gain. Replacing the three worst machines did not help, since others then became as bad.
+
+| | On time, % | Informed, % |
+|---|---|---|
+| No change | 91.5 | 53 |
+| No real-time priority on the nodes | 85.1 | 19 |
+| All eight nodes lead | 74.6 | 29 |
+| `threads = 2` | 91.7 | 60 |
+| No heirs | 93.0 | 65 |
+
+**Billing is one shard, and all 3,000 spools call its three nodes.** Those hold over 3,000 sockets, and turned calls away. The planner counts a spool as one message a second. In d6f3cc2b7 a seat's port counts for 150 events. Billing stayed in one shard, but its node led fewer zones. One run gave 60.1% beside 63.7%, so it was reverted.
+
+**In four of seven runs with 3,000, 3 to 30 moves were unbilled after 10 s.** Nothing was billed twice or out of order. The vehicles concerned had no move billed at all. Of 13 that we looked at, nine began the run parked and first signed on 2 to 4 s into it, and four were on a host that lost half of its cores.
+We guess that the spool's first handshake starves behind real-time threads, at one end or the other. The spools were gone before we could look. This is open.
+
+Two earlier sets of runs with 3,000 were lost. In one, the kit threw the vehicles' figures away because the first host was late, which is mended. In the other we again destroyed the first host before seeing that its files had been too large to fetch.
+
 ## A hundred machines, beside the bare probe
 
 Only a third of the nodes now lead, and commits are on a grid. The questions are whether 100 one-core machines are healthy with that, how far they are from a bare program of the same shape on the same hosts, and whether the yard should be left more of its slack.
 Then, whether the busy leaders gain from one entry in 5 ms, and the yard from two shards of its own.
-Last, the same hundred in three weathers, and 3,000 vehicles again, whose first runs were lost.
+Last, the same hundred in three weathers.
+
+The probe leads on every third node, as the planner does. Its lidars, zones, guards and yard wait for each other's commits, with about the port's maxwaits. It computes nothing, and logs 300 bytes for a machine's tick where the port logs 530.
+It polls each millisecond and repairs nothing, so it is no true floor: the port's yard often beat it. Each column is a cluster, and each figure a run of 14 s.
+
+| On time, %; informed, % | Slower hosts, 0dcfb357e | Quicker hosts, a little later | cf0bf85ac |
+|---|---|---|---|
+| The probe | 99.9, 98.1, 98.7; 92, 92, 92 | 98.6; 89 | 99.4, 99.5, 99.5; 92, 92, 94 |
+| The port | 93.4, 94.8; 73, 78 | 98.4; 91 | **99.6, 99.1, 99.2; 95, 95, 97** |
+| No real-time priority | 98.9, 98.2; 96, 95 | 99.2; 97 | |
+| Exports hurry three hops before their latest start | 95.5, 95.3; 83, 82 | | |
+| Both | 97.1, 94.6; 92, 88 | | |
+| No heirs | 94.5; 75 | | |
+| Work gathers for a whole 5 ms | | 98.1; 87 | |
+| The yard in two shards of its own | | 98.1; 87 | |
+| Those two together | | 98.4, 98.7; 87, 87 | |
+| 15 kills, pauses and partitions in 36 s | | | 98.9; 93 |
+| 1 ms of delay, 1% loss and 5 ms of skew: the probe | | | 98.4; 87 |
+| The same: the port | | | 91.9; 67 |
+
+So in calm the last cluster had 1.7 times the probe's misses, and fewer uninformed decisions. Faults added little, but with delay and loss the port missed five times as much. No run had a violation, or more than 233 sockets on a node in the last cluster.
+
+On the slower hosts, the late decisions came from leaders that were 65 to 80% busy, and lost another 10 to 20% to their hosts. The probe's were 50% busy. Ours made 300 to 390 commits a second, and their worker took only 30% of the core. That fits a dozen leaders, and not one largest zone, so no zone was split.
+
+**Wrong guesses.** Gathering for 5 ms was to halve the commits, but the busiest leader still made 400 a second, which is each slot and its whole ration. A yard in shards of its own was to hop at once, but its median rose from 70 to 84 ms, probably because a shard with 33 inbound links gathers too. Both were throw-away switches of a few lines.
+No real-time priority was again the largest gain on one core. It stays an option, since it spares the tunnel, which a real host does not have.
+
+A thousand machines were not tried. A hundred were near the probe only in calm, and starting a thousand would have cost more than all of these runs.
+
+The clock check first gave errors of 5 ms, since all hosts asked at once and met each other's queue. With the questions spread over 1.5 s, it gave about 1 ms.
