@@ -229,7 +229,7 @@ We have no stamps for each stage. This is what the logs, the threads' times and 
 | Where | Evidence |
 |---|---|
 | The vehicles' hosts | With 187 vehicles the library took 55 to 70% of a core, where the probe took 32. The hosts withhold more from a busier machine. One that lost 1.7 of its 4 cores made readings late in every zone, and a run in which that happened had 7% misses while the yard had none. A real vehicle has its own computer. |
-| The surge | In the best early run, 99.4% of the misses lay in the surges. A leader's packets went from 38,000 a second to 90,000. |
+| The surge | In the best early run, 99% of the misses lay in the surges. A leader's packets went from 38,000 a second to 90,000. |
 | Busy leaders are deposed | Each run with 3,000 had 45 to 89 takeovers, with no fault. In one with 750, two shards changed nodes six times in a second. |
 | The yard | Its median lag was 86 to 98 ms of 100, since a hop on the grid takes 5 or 10 ms and is given 5.5. So it times out with no late vehicle. Without it, 78 to 96% of the seats' steps were informed at 750, and with it 34 to 66%. The report now has both figures. |
 | The tunnel | It takes about a core of each machine, and its threads wait behind our real-time ones. |
@@ -282,6 +282,6 @@ On the slower hosts, the late decisions came from leaders that were 65 to 80% bu
 **Wrong guesses.** Gathering for 5 ms was to halve the commits, but the busiest leader still made 400 a second, which is each slot and its whole ration. A yard in shards of its own was to hop at once, but its median rose from 70 to 84 ms, probably because a shard with 33 inbound links gathers too. Both were throw-away switches of a few lines.
 No real-time priority was again the largest gain on one core. It stays an option, since it spares the tunnel, which a real host does not have.
 
-A thousand machines were not tried. A hundred were near the probe only in calm, and starting a thousand would have cost more than all of these runs.
+A thousand machines were not tried. A hundred were near the probe only in calm, and starting a thousand might cost as much as all of these runs.
 
 The clock check first gave errors of 5 ms, since all hosts asked at once and met each other's queue. With the questions spread over 1.5 s, it gave about 1 ms.
