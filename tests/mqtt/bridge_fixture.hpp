@@ -67,6 +67,13 @@ class Bridge : public BooksTest {
     return bridge;
   }
 
+  /// At a key that is new to it, the bridge asks a node whether the type has gained that field. So a test
+  /// shows it the key before it pauses the node, in a message that is not saved.
+  void show_key(Program& bridge, const std::string& topic, const std::string& key) {
+    Device{port_, "none"}.publish(topic, json{{"amount", "none"}, {key, 0}}.dump());
+    bridge.await_text("amount");
+  }
+
   static void expect_failure(Program& bridge, const std::string& cause) {
     EXPECT_EQ(bridge.exit_code(), 1);
     EXPECT_THAT(bridge.err(), HasSubstr(cause));

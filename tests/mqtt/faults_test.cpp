@@ -15,10 +15,12 @@ class BridgeFaults : public Bridge {
   }
 
   /// The node saves the first of what `sends` publishes, and the broker gets no acknowledgement.
-  void kill_bridge_after_a_save(std::string_view routes, const std::function<void()>& sends) {
+  void kill_bridge_after_a_save(std::string_view routes, const std::function<void()>& sends,
+                                const std::string& id = "") {
     Client client = connect();
     const auto balances = client.subscribe<Balance>({.ports = {"ledger"}});
     Program& bridge = start_bridge(routes);
+    if (!id.empty()) show_key(bridge, "gates/north/charge", id);
     nodes_[0]->signal(SIGSTOP);
     sends();
     bridge.await_text("no answer");
@@ -98,9 +100,12 @@ TEST_F(BridgeFaults, EqualValuesByOverlappingRoutesAreEachSavedOnce) {
   const auto publish = [&](int value) {
     device.publish("gates/north/charge", json{{"amount", value}, {"serial", ++serial}}.dump());
   };
-  kill_bridge_after_a_save(routes, [&] {
-    for (int each = 0; each < 200; ++each) publish(1);
-  });
+  kill_bridge_after_a_save(
+      routes,
+      [&] {
+        for (int each = 0; each < 200; ++each) publish(1);
+      },
+      "serial");
   start_bridge(routes);
   publish(1000);
   const auto balances = connect().subscribe<Balance>({.durable = "books"});

@@ -136,6 +136,7 @@ TEST_F(BridgeSequences, AJumpIsToldThoughTheBridgeThatSavedItWasKilled) {
   await_booked();
   counts_at_exit(killed);
   Program& frozen = start_bridge(numbered_in);
+  show_key(frozen, "gates/north", "header");
   nodes_[0]->signal(SIGSTOP);
   send({5});
   frozen.await_text("no answer");
