@@ -107,3 +107,5 @@ All of this ran on a crowded host, with a load of 60 to 200 on 32 cores.
 **A client that connected during a change could wait for ever.** It took its plan from a node that still had the earlier one and no confirmed time. It then asked the others for the time by that plan, and they all refused. The bug was older than changes that go on without a node, but such a node now answers with the earlier plan for a moment when it returns. The client now connects again once it meets a later generation.
 
 Not tried: the roamer in C under these faults, growth in C++ modules and the bridge, and retiring nodes beside five copies.
+
+**`outside.doctored_records_fail` once ran into its time limit**, at a load of 140. Its recorder waited 70 s for a healthy status, and each of 68 cases then read a record ten times the usual size. It no longer waits for that, which three other tests still do.
