@@ -10,3 +10,8 @@ In a debugger, the new leader's first review paused the shard without a look at 
 **A fix, not tried.** Make a review due as soon as the leader's first entry is released. With slow syncs the checker may then have to excuse the wait for that commit.
 
 **Test:** tests/known_issues/seeds/inherited-hold-lasts-too-long.
+
+## The checker was wrong too
+
+Seed 1000411 then failed with the same words, and the fix above did not mend it, so that fix was left out. A trace showed no inherited hold there. The disk really was at its limit when the node came back, until its first trim a moment later.
+The checker looks at disks every 5 ms, and passed over hosts that were down, so it never saw that shortage. It now looks at their disks too. Both seeds pass with that, so the test above no longer shows the 20 ms, which remain.

@@ -54,8 +54,8 @@ void Shortages::look() {
 
 bool Shortages::is_out_of_disk(const ShardSpec& shard, NodeId node) const {
   sim::Cluster& cluster = world_.cluster;
+  // A host that is down counts too, since its first review sees that disk, sooner than the next look would.
   sim::Host& host = cluster.host(node);
-  if (!host.running()) return false;
   const auto disk_of = [&](NodeId owner) -> storage::SimDisk& {
     return cluster.host(owner).volumes().at(shard.id).disk;
   };

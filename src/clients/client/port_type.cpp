@@ -97,13 +97,11 @@ std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::str
     type->learn_fields(latest.facts[schema]);
     return std::move(latest.facts[schema]);
   };
+  const auto ask_again = [=] {
+    return learn(hub->with_current([&](Hub& current) { return current.find_ports(question, nullptr, {}); }));
+  };
   return std::make_shared<Enumerators>(
-      type->latest_facts(),
-      [=] {
-        return learn(
-            hub->with_current([&](Hub& current) { return current.find_ports(question, nullptr, {}); }));
-      },
-      [=] {
+      type->latest_facts(), ask_again, [hub = std::move(hub), question, learn] {
         std::optional<protocol::Ports> latest = ask_for_all_names(*current_hub(hub), question);
         return latest ? learn(*std::move(latest)) : Facts{};
       });

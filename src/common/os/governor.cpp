@@ -29,7 +29,8 @@ constexpr Duration most_saved_rest = 5ms;
 
 Duration Governor::account(Duration working, Duration sleeping, Duration now) {
   sums_.sleeping += sleeping;
-  if ((worked_since_look_ += working) >= work_between_looks) {
+  worked_since_look_ += working;
+  if (worked_since_look_ >= work_between_looks) {
     worked_since_look_ = {};
     sums_.normal_waited = host_.normal_waited();
   }
