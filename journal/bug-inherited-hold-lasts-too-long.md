@@ -15,3 +15,4 @@ In a debugger, the new leader's first review paused the shard without a look at 
 
 Seed 1000411 then failed with the same words, and the fix above did not mend it, so that fix was left out. A trace showed no inherited hold there. The disk really was at its limit when the node came back, until its first trim a moment later.
 The checker looks at disks every 5 ms, and passed over hosts that were down, so it never saw that shortage. It now looks at their disks too. Both seeds pass with that, so the test above no longer shows the 20 ms, which remain.
+A second reader saw that a host which is down shows its raw clock, which could have lengthened the excuse by seconds. So only a running host's clock counts.

@@ -317,3 +317,7 @@ These ran on 3304c5dd, in the ranges from 7,310,000 (10,000 seeds), 640,000 (5,0
 | 5001762, of a later build | A federate outside billing ran confirmed code half a second before its tag. | Its leader restarted with half of a version taken, and the next took it again. The second time, the tags of a withdrawn trial went to the binding that now followed them. Each federate now records the version that it has had. Telling that from the schedule alone was tried on paper, and fails once two withdrawn trials are merged. |
 | 2008401388 | Not every client was served within 30 s. | It is not traced, and is listed. |
 | 641139 | It passed the limit of 300 s of processor time. | Its tags advance by 38 ms in each simulated second, as in the listed cycle that is slower than its tags. It was not run to its end. |
+
+- By reading, a field that a type has gained could be misread if one change merges two groups of ports whose rolled-back fields differ.
+- One of 13 runs of the outside check with `--rooms` broke its `progress` on a crowded host. Its record was deleted unread.
+- After a pause, `Recorder::part_of_outage` may record overruns for steps that were not late, as in seed 2672 at bc59c76b.

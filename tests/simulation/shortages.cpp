@@ -47,7 +47,8 @@ void Shortages::look() {
   }
   for (auto& [copy, spells] : spells_) {
     Spell& last = spells.back();
-    if (now <= last.ends) last.local_end = std::max(last.local_end, world_.local_time(copy.second));
+    if (now <= last.ends && world_.cluster.host(copy.second).running())
+      last.local_end = std::max(last.local_end, world_.local_time(copy.second));
   }
   world_.cluster.timeline.after(between_looks, [this] { look(); });
 }
