@@ -88,3 +88,55 @@ The patch that stamps each stage no longer applies, so **the stages were not mea
 **Wrong guess.** We expected cheaper ticks to help at once. Their first build was worse than the old path at half size, even in a run with no steal.
 
 **What stands in the way** is cost: a third must go in the surge. The largest parts are the vehicle's own code, the workers' steps with their heirs' replay, and the surge's extra datagram.
+
+## With packed vehicles and cheaper workers
+
+These are of 543223eb, after [a vehicle's tick was packed](dense-vehicles.md) and [the workers' changes](cold-memory.md). It ran in turn with e88b9261, three times each on fresh seeds, on 32 cores that ran nothing else. Both are ordinary builds, with no [profile](profile.md).
+The command is `./dev port --field --nodes 8 --scale 0.5 --for 11s`, with logs in memory and syncs of 1 ms. Threads' times come from `/proc`, over 2.4 s of the surge and 3 s after it.
+
+| 1,500 vehicles | e88b9261, calm | In the surge | 543223eb, calm | In the surge | The limit |
+|---|---|---|---|---|---|
+| On time, % of the whole run | 99.92, 99.72, 93.9 | | 100, 99.979, 100 | | |
+| Informed, % | 99.3, 96.7, 79.9 | | 99.998, 99.78, 99.97 | | |
+| Fail-safe stops | 1,157, 4,940, 20,329 | | 2, 346, 2 | | |
+| A decision's age: typical; the slowest 0.1% | 13-16 ms; 38-883 ms | | 11.9-12.4 ms; 28-32 ms | | About 4 ms |
+| Cores in use: nodes, vehicles | 10.4-15.5, 7.3-10.0 | 14.1-15.3, 9.8-10.5 | 8.1-8.4, 5.4-5.8 | 10.1-11.2, 7.1-7.9 | 4.9 for 3,000 |
+| **µs for a vehicle's tick** | 118, 129, 170 | 163, 159, 172 | **90, 94, 94** | **115, 127, 116** | 17. The host has 107 at full size. |
+| Of those: the vehicle | 49-66 | 65-70 | 36-38 | 47-53 | 9 |
+| The edge | 19-29 | 26-29 | 17-18 | 21-24 | 8 with the next three |
+| The workers | 39-52 | 52-57 | 30-32 | 38-42 | |
+| The logs' threads | 8.7-14 | 12.5-14.7 | 3.7-5.0 | 6.5-7.2 | |
+| The bulk workers and other threads | 2.1-8.5 | 2.1-2.2 | 2.1-2.2 | 2.2-2.5 | |
+| Datagrams for a tick | 2.43-2.99 | 3.4-3.6 | 2.45-2.50 | 3.3-3.5 | 2 |
+| The busiest thread's share of a core | 0.46-0.64 | 0.77-0.81 | 0.40-0.42 | 0.62-0.63 | |
+| Threads that could run and had no core | 7-79 | 27-75 | 5-8 | 7-11 | |
+| Takeovers, with no fault | 0, 0, 3 | | 0 | | 0 |
+| Cores withheld by the host | 0.37, 1.19, 2.39 | 1.30, 1.15, 1.73 | 0.04, 0.41, 0.07 | 0.03, 1.04, 0.06 | |
+
+**A tick is about a fifth cheaper.** The host withheld more from the old build, so the whole ranges flatter the new one. The old build's first run and the new one's second met about the same steal, and they give 118 against 94 µs in calm, and 163 against 127 in the surge. The table [before](#with-lines) agrees.
+The logs' threads fell by about half, the vehicle and the workers by a fifth, and the edge by about a tenth. A calm tick is now 40% the vehicle's, 33% the workers' and 19% the edge's, and still over five times the limit.
+
+**The last are still last because of the surge and the host together.** The one run with misses had its only lapse as the surge began, between 4.2 and 4.4 s. The host withheld a core during that surge.
+
+**There are no fewer datagrams.** A ping's answer now rides with a command, which took [a smaller port](ticks.md#every-datagram-beyond-two) to 2.28 datagrams. The count here is the kernel's, of all datagrams sent, so it includes the nodes' own, and we did not divide it.
+
+**What stands in the way** is still cost, and then overload. At these prices 3,000 vehicles would take 27 to 28 cores in calm and 34 to 38 in the surge, if a tick cost the same at that size. To leave a fifth of the host idle, a surging tick must fall by a quarter to a third, to 85 µs.
+Once the host is full the port still collapses: 38fcbac7 was [9 to 33% on time](full-hosts.md#at-full-size) at full size, with much steal, and why it does not stop cleanly is not known.
+
+The same passes ran these settings. Those of the old build met 14, 38 and 44 s of steal in about 150 s, and the new one's 3, 6 and 2 s. No run below met over 2 s, but for 19 s in the old build's second at scale 3.
+
+| Worst of three: on time, %; informed, %; p99.9, ms. Then the range of cores | e88b9261 | 543223eb |
+|---|---|---|
+| 8 nodes on one real disk | 100; 100; 17. 4.3-4.5 | 100; **99.94; 21**. 3.7-3.9 |
+| 4 nodes, `--scale 0.01 --unaligned` | 100; 100; 4. 0.74-0.79 | 100; 100; **8**. 0.66-**0.87** |
+| 4 nodes, syncs of 5 ms | 100; 99.75; 24. 4.6-5.0 | 100; 99.97; 22. 4.0-4.4 |
+| 1 node | 100; 100; 9. 1.3-1.7 | 100; 100; 9. 1.3-1.4 |
+| 300 vehicles on 3 nodes that send 10 ms late | 98.3; 2.5; 46. 2.6-2.7 | 98.7; 2.6; 44. 2.2-2.4 |
+| 4 nodes, `--scale 3` | 85.3; 73.3; 72. 15.4-19.5 | 100; 100; 15. 12.2-13.5 |
+| 4 nodes, `--gateways 16 --unaligned` | 100; 100; 12. 4.6-5.0 | 100; 100; 11. 4.1-4.6 |
+| 8 nodes, `--pinned` | 100; 100; 17. 8.3-8.5 | 100; 100; 17. 7.7-8.1 |
+| 4 nodes, all killed for 3 s | 46.9; 49.0; 3,400. 4.0-4.3 | 54.1; 51.3; **3,500**. 3.5-3.8 |
+
+Bold figures are worse than all of the old build's. Only the smallest port's tail was so in every run, with 7, 8 and 8 ms. It was not traced. Our guess is that work inside a shard no longer hurries an entry.
+
+**Not measured:** a decision's stages, the threads' times at full size, the kernel's share, the ledger's delay, any run over 14 s, and the packages' build. No run here had `--verify`.
