@@ -114,3 +114,8 @@ At 4.5 million messages a second on eight cores, a run was 0.7 s late and sent 9
 - The vehicles' timekeepers outrank their threads too. As equals they made all threads 3% cheaper, but they must outrank them.
 - Seed 5700448 of the simulator fails at 0dcfb357 too: a restarted shard with one copy calls its overruns capped, and the checker finds no cause. It is [an inherited hold](bug-inherited-hold-lasts-too-long.md).
 - Each committed entry is scanned three times, for about 1 µs.
+
+## What it costs a small federation
+
+Four nodes at a hundredth of the port had a p99.9 of 7, 8 and 8 ms with all of these changes, against 4 ms in each of three runs before. No decision was missed. We guess that it is because only work that leaves a shard hurries an entry now, but did not trace it.
+We keep the changes, since that is a fifth of the deadline, and a vehicle's tick is a fifth cheaper.
