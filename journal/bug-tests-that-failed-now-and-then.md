@@ -47,3 +47,7 @@ It now counts the log's reads, with the same limit. They are 3,764 against 463 i
 
 `DatagramsHideTheirFrames...` hung once under the address sanitizer. It sends until twenty datagrams have passed, and its nodes did not hold their ports for UDP. If another test had that port, the link would rightly stay on TCP, and the loop would never end.
 Its middleman also took only the first call, though a node whose own port is taken calls again. Both were found by reading, and mended. The hang was not reproduced.
+
+## A child that never ran its program
+
+Under the address sanitizer, a test hung as it started a command. The debugger showed its child spinning on the sanitizer's own lock, which another thread had held at the fork. The spool's handler for forks was making its list of claimed files there, at first use. The list is now made as the program starts. No test shows this, since it needs that very moment.

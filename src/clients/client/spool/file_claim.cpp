@@ -32,7 +32,9 @@ void close_claimed_files() {
   for (const int descriptor : std::exchange(claimed_files().descriptors, {})) ::close(descriptor);
 }
 
-const int closes_claims_in_children = ::pthread_atfork(nullptr, nullptr, close_claimed_files);
+// The list is made now, since another thread may hold the allocator's lock at a fork.
+const int closes_claims_in_children =
+    (claimed_files(), ::pthread_atfork(nullptr, nullptr, close_claimed_files));
 
 bool lock_unused_byte(int descriptor, short kind) {
   struct flock byte {
