@@ -108,7 +108,8 @@ def check_commands(run: Run, truth: Truth, verdict: Verdict) -> None:
             elif before and order["time_ns"] <= before["time_ns"]:
                 verdict.fail("order", f"{run} heard {order} after {before}")
             elif before and zone in unbroken and order["since_ns"] == before["since_ns"] and (
-                    order["n"] != before["n"] + 1 and not truth.is_first_after_a_change(order)):
+                    order["n"] != before["n"] + 1 and not truth.is_first_after_a_change(order)
+                    and not line.get("may_skip")):
                 verdict.fail("no gap", f"{run} heard {order} next to {before}")
             elif line["at_ns"] < order["time_ns"] - truth.skew:
                 verdict.fail("never early", f"{run} heard {line}")
@@ -136,6 +137,8 @@ def check_obedience(run: Run, truth: Truth, verdict: Verdict) -> None:
             orders = {order["zone"]: order for order in line["orders"]}
             if sorted(orders) != line["counting"] or not latest.keys() <= orders.keys() <= {*zones}:
                 verdict.fail("strictest", f"{run} was in {zones}, had heard {[*latest]}, and has {line}")
+            if "chosen" in line and line["chosen"] < max(order["sum"] for order in line["orders"]):
+                verdict.fail("strictest", f"{run} did not pick the strictest in {line}")
             for zone, order in orders.items():
                 if order == latest.get(zone):
                     continue

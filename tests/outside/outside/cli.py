@@ -106,7 +106,8 @@ def judge(folder: Path, skew_ms: int) -> int:
 
 def load_of(options: argparse.Namespace) -> Load:
     return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience,
-                options.more_clients, options.fleet, options.roamers, options.period_ms)
+                options.more_clients, options.fleet, options.roamers, options.period_ms,
+                tuple(options.languages))
 
 
 def local(options: argparse.Namespace) -> int:
@@ -175,6 +176,8 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
     step.add_argument("--period-ms", type=int, default=10, choices=(10, 20, 40),
                       help="of their ticks; a deadline is four periods")
+    step.add_argument("--languages", nargs="+", default=["c++"], choices=("c++", "python", "c"),
+                      help="of their roamers, in turn")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")
@@ -183,7 +186,7 @@ def parser() -> argparse.ArgumentParser:
     step = steps.add_parser("record", parents=[load], help="load a new, running federation, then stop it")
     step.add_argument("folder", type=Path, help="where to write the record")
     step.add_argument("--cluster", type=Path, required=True, help="the cluster file, for its addresses")
-    step.set_defaults(step=record, roamers=0, period_ms=0)
+    step.set_defaults(step=record, roamers=0, period_ms=0, languages=())
     step = steps.add_parser("check", parents=[clocks], help="check a record, with the sinks' files put in it")
     step.add_argument("folder", type=Path)
     step.set_defaults(step=lambda options: judge(options.folder, options.skew_ms))

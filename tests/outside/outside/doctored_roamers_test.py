@@ -45,6 +45,10 @@ class DoctoredRoamers(Doctoring):
     def test_the_real_record_passes(self) -> None:
         self.assert_passes()
 
+    def test_a_milder_command_that_was_obeyed(self) -> None:
+        self.doctor_runs("obey", lambda line: line.update(chosen=-1))
+        self.assert_caught("strictest", "did not pick")
+
     def test_a_pose_that_nobody_got(self) -> None:
         self.lose(0, "office ledger")
         self.assert_caught("saved is kept", "was taken and never arrived")

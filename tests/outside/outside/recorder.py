@@ -37,6 +37,7 @@ class Load:
     fleet: bool = False
     roamers: int = 0
     period_ms: int = 10  # Of their readings and commands.
+    languages: tuple[str, ...] = ("c++",)  # Of their roamers, in turn.
 
 
 def wait_for(what: str, patience_s: float, done: Callable[[], bool]) -> None:

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -15,6 +16,7 @@ from typing import IO, Callable
 
 from .clients import Client, DurableSubscriber, Publisher, Setting, Target
 from .edits import Edits
+from .nodes import MOST_SKEW
 from .radio import LASTING, Radio
 from .record import last_line, note
 from .recorder import Load, Stuck, find_origin, stop, wait_for
@@ -84,10 +86,10 @@ class RoamFaults(Edits):
 
 
 class Roamer(Client):
-    def __init__(self, setting: Setting, number: int, period_ms: int) -> None:
+    def __init__(self, setting: Setting, number: int, load: Load) -> None:
         name = f"AGV-{number}"
         super().__init__(setting, name, "roamed")
-        self.period_ms = period_ms
+        self.period_ms, self.language = load.period_ms, load.languages[number % len(load.languages)]
         self.ports = [node["port"] for node in tomllib.loads(setting.target.cluster.read_text())["node"]]
         self.radio = Radio(self.ports, f"{setting.seed} {name} radio", LASTING[number % len(LASTING)])
         self.paused_until: float | None = None
@@ -95,11 +97,20 @@ class Roamer(Client):
         subprocess.run(setting.target.command("certify", "--client", name, "--pool", "near"), check=True,
                        stdout=subprocess.DEVNULL)
 
+    def program(self) -> list[str]:
+        target = self.setting.target
+        if self.language == "c++":
+            return [str(target.program.with_name("outside_roamer"))]
+        lib = target.program.parent.parent / "lib"
+        return ["env", f"PYTHONPATH={Path(__file__).parent.parent}:{lib}/python3/dist-packages",
+                f"LD_LIBRARY_PATH={lib}", sys.executable, "-B", "-m", "outside.vehicle", self.language,
+                str(target.origin_by_ns - MOST_SKEW)]
+
     def command(self) -> list[str]:
         target = self.setting.target
         numbers = (len(self.outputs), self.dice.getrandbits(31), ZONES, self.period_ms,
                    self.period_ms * PERIODS_IN_A_DEADLINE)
-        return ["setpriv", "--pdeathsig=KILL", str(target.program.with_name("outside_roamer")), self.name,
+        return ["setpriv", "--pdeathsig=KILL", *self.program(), self.name,
                 *map(str, numbers), str(target.cluster.with_name("keys") / f"client-{self.name}.pem"),
                 *(f"127.0.0.1:{port}" for port in self.ports)]
 
@@ -142,7 +153,7 @@ class RoamRecorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s * 2)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
-        self.roamers = [Roamer(self.setting, number, load.period_ms) for number in range(load.roamers)]
+        self.roamers = [Roamer(self.setting, number, load) for number in range(load.roamers)]
         self.books = [DurableSubscriber(self.setting, name) for name in ("office", "ledger")]
         self.publishers: list[Publisher] = []
         self.load_ends = time.monotonic() + load.seconds
