@@ -50,8 +50,11 @@ class Truth:
     def deadline(self) -> int:
         return self.period * PERIODS_IN_A_DEADLINE
 
+    def stale_at(self, order: Json) -> int:
+        return int(order["time_ns"]) + self.deadline + self.skew
+
     def lapses_at(self, order: Json) -> int:
-        return int(order["time_ns"]) + self.period + self.deadline + self.skew
+        return self.stale_at(order) + self.period
 
     def tenure_of(self, order: Json) -> Tenure | None:
         return self.tenures.get((order["seat"], order["since_ns"]))
@@ -109,11 +112,13 @@ def check_commands(run: Run, truth: Truth, verdict: Verdict) -> None:
                 verdict.fail("order", f"{run} heard {order} after {before}")
             elif before and zone in unbroken and order["since_ns"] == before["since_ns"] and (
                     order["n"] != before["n"] + 1 and not truth.is_first_after_a_change(order)
-                    and not line.get("may_skip")):
+                    and not line.get("in_obey")):
                 verdict.fail("no gap", f"{run} heard {order} next to {before}")
             elif line["at_ns"] < order["time_ns"] - truth.skew:
                 verdict.fail("never early", f"{run} heard {line}")
-            elif line["fresh"] and line["polled_ns"] > order["time_ns"] + truth.deadline + truth.skew:
+            # One that shows only in `obey` may have come earlier, while another seat had lapsed.
+            elif line["fresh"] and line["polled_ns"] > (
+                    truth.lapses_at(order) if line.get("in_obey") else truth.stale_at(order)):
                 verdict.fail("stale", f"{run} was told {line}")
             if before and order["since_ns"] == before["since_ns"] and order["n"] > before["n"] + 1:
                 verdict.checked["gaps at a change"] += truth.is_first_after_a_change(order)
@@ -146,10 +151,12 @@ def check_obedience(run: Run, truth: Truth, verdict: Verdict) -> None:
                 if zone in latest and order["time_ns"] <= latest[zone]["time_ns"]:
                     verdict.fail("strictest", f"{run} obeyed {order} after {latest[zone]}")
                 # A run that was killed may have had no time to say that it was fresh.
-                elif line["polled_ns"] > order["time_ns"] + truth.deadline + truth.skew or (
+                elif line["polled_ns"] > truth.stale_at(order) or (
                         json.dumps(order) not in fresh
                         and any(later["is"] == "sent" for later in run.lines[place:])):
                     verdict.fail("stale", f"{run} has {line}")
+            if "chosen" in line and line["polled_ns"] > max(map(truth.stale_at, line["orders"])):
+                verdict.fail("stale", f"{run} had no fresh command for {line}")
             latest |= orders
             verdict.checked[f"obeyed, with {len(orders)} zones"] += 1
 

@@ -49,6 +49,10 @@ class DoctoredRoamers(Doctoring):
         self.doctor_runs("obey", lambda line: line.update(chosen=-1))
         self.assert_caught("strictest", "did not pick")
 
+    def test_obedience_with_no_fresh_command(self) -> None:
+        self.doctor_runs("obey", lambda line: line.update(chosen=2**32, polled_ns=line["polled_ns"] + SECOND))
+        self.assert_caught("stale", "no fresh command")
+
     def test_a_pose_that_nobody_got(self) -> None:
         self.lose(0, "office ledger")
         self.assert_caught("saved is kept", "was taken and never arrived")

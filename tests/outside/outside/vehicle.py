@@ -65,7 +65,7 @@ class Vehicle:
         for zone, order in orders.items():
             if self.heard.get(zone) != order:
                 self.say("command", pool=pool_of(zone), order=order, fresh=True, polled_ns=self.polled,
-                         id=f"guard[{order['seat']}].brake@{order['time_ns']}+0", may_skip=True)
+                         id=f"guard[{order['seat']}].brake@{order['time_ns']}+0", in_obey=True)
         self.heard |= orders
         self.say("obey", orders=[*orders.values()], counting=sorted(orders), polled_ns=self.polled,
                  chosen=orders[chosen.zone]["sum"])
