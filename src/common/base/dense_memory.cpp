@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <memory>
 #include <mutex>
@@ -33,11 +34,33 @@ constexpr std::size_t lines_for(std::size_t bytes) {
   return (lines + step - 1) / step * step;
 }
 
+constexpr std::size_t size_count = lines_for(largest_dense_block) + 1;
+
+struct Spare {
+  Spare* next;
+};
+
+/// Blocks are given back and taken again with no lock. One that passes on its waiters' priority is handed to
+/// a sleeper, so once two threads have met at it, every use costs a wake-up (journal/full-size.md).
 struct DensePool {
-  InheritingMutex mutex;  // Real-time threads share it with those that may be starved.
+  std::array<std::atomic<Spare*>, size_count> given_back{};  // By lines.
+  InheritingMutex mutex;  // For what follows. Real-time threads share it with those that may be starved.
   char* unused = nullptr;
   std::size_t unused_bytes = 0;
-  std::array<void*, lines_for(largest_dense_block) + 1> given_back{};  // By lines. Each leads to the next.
+
+  void give_back(std::size_t lines, Spare* first, Spare* last) {
+    std::atomic<Spare*>& top = given_back.at(lines);
+    last->next = top.load(std::memory_order_relaxed);
+    while (!top.compare_exchange_weak(last->next, first, std::memory_order_release)) {
+    }
+  }
+
+  void* cut(std::size_t bytes) {
+    const std::scoped_lock lock(mutex);
+    if (unused_bytes < bytes) add_slab();
+    unused_bytes -= bytes;
+    return std::exchange(unused, unused + bytes);
+  }
 
   void add_slab() {
     const bool is_huge = unused != nullptr;
@@ -58,26 +81,41 @@ DensePool& dense_pool() {
 const int dense_pool_survives_forks =
     (dense_pool(), ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&dense_pool()); }));
 
+/// A thread takes all the spares of a size at once, since taking only the first would need a lock.
+thread_local std::array<Spare*, size_count> own_spares{};  // NOLINT(*-non-const-global-variables)
+
+void give_back_own_spares() {
+  for (std::size_t lines = 0; lines < size_count; ++lines) {
+    Spare* const first = std::exchange(own_spares.at(lines), nullptr);
+    if (first == nullptr) continue;
+    Spare* last = first;
+    while (last->next != nullptr) last = last->next;
+    dense_pool().give_back(lines, first, last);
+  }
+}
+
+Spare* take_all_spares(std::size_t lines) {
+  struct AtThreadsEnd {
+    ~AtThreadsEnd() { give_back_own_spares(); }
+  };
+  thread_local const AtThreadsEnd at_end;
+  return dense_pool().given_back.at(lines).exchange(nullptr, std::memory_order_acquire);
+}
+
 }  // namespace
 
 void* take_dense(std::size_t bytes) {
   if (bytes >= largest_dense_block) return ::operator new (bytes, std::align_val_t{cache_line_bytes});
   const std::size_t lines = lines_for(bytes);
-  DensePool& pool = dense_pool();
-  const std::scoped_lock lock(pool.mutex);
-  void*& spare = pool.given_back.at(lines);
-  if (spare != nullptr) return std::exchange(spare, *static_cast<void**>(spare));
-  const std::size_t size = lines * cache_line_bytes;
-  if (pool.unused_bytes < size) pool.add_slab();
-  pool.unused_bytes -= size;
-  return std::exchange(pool.unused, pool.unused + size);
+  Spare*& spare = own_spares.at(lines);
+  if (spare == nullptr) spare = take_all_spares(lines);
+  return spare != nullptr ? std::exchange(spare, spare->next) : dense_pool().cut(lines * cache_line_bytes);
 }
 
 void give_back_dense(void* block, std::size_t bytes) noexcept {
   if (bytes >= largest_dense_block) return ::operator delete (block, std::align_val_t{cache_line_bytes});
-  DensePool& pool = dense_pool();
-  const std::scoped_lock lock(pool.mutex);
-  *static_cast<void**>(block) = std::exchange(pool.given_back.at(lines_for(bytes)), block);
+  auto* const spare = ::new (block) Spare{};
+  dense_pool().give_back(lines_for(bytes), spare, spare);
 }
 
 }  // namespace tw

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/prefetch.hpp"
@@ -26,6 +27,23 @@ TEST(DenseMemory, BlocksOfAnySizeBeginALineAndNeverOverlapWhicheverThreadsUseThe
       }
     });
   }
+}
+
+TEST(DenseMemory, AThreadThatEndsLeavesItsSparesToTheOthers) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's heap has all the blocks";
+#endif
+  constexpr std::size_t bytes = 13'000;
+  std::set<void*> seen;
+  for (int round = 0; round < 50; ++round) {
+    std::jthread{[&] {
+      // Every other thread needs only one of the spares that it takes.
+      std::vector<void*> blocks(round % 2 == 0 ? 8 : 1);
+      for (void*& block : blocks) seen.insert(block = take_dense(bytes));
+      for (void* block : blocks) give_back_dense(block, bytes);
+    }}.join();
+  }
+  EXPECT_LT(seen.size(), 50U);
 }
 
 }  // namespace
