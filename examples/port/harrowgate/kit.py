@@ -1,4 +1,4 @@
-"""Writes a folder from which each of many hosts runs its node of the port. See docs/many-machines.md."""
+"""Writes a folder from which each of many hosts runs its node of the port. See docs/internals/many-machines.md."""
 
 import argparse
 import json
