@@ -203,6 +203,39 @@ TEST_F(Growth, AChangeKeepsThePlacesOfFieldsThatWereRolledBack) {
   EXPECT_THAT(apply("3", "3", {}, 2), HasSubstr("field 2 was weight_kg"));
 }
 
+TEST_F(Growth, AChangeDoesNotConnectPortsWhichHaveHadOtherFields) {
+  const std::string apart = R"(
+module = ["clerk.so", "printer.so"]
+ingress.moves = {}
+federate.clerk.type = "Clerk"
+federate.printer.type = "Printer"
+)";
+  write_cluster(1);
+  put("1", "1");
+  write("books.toml", apart + R"(ingress.lifts = {}
+connect = [{ from = "moves", to = "clerk" }, { from = "lifts", to = "printer" }])");
+  ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+  nodes_.resize(1);
+  run_all();
+  apply("2", "3");
+  apply("1", "1");
+  write("books.toml",
+        apart + R"(connect = [{ from = "moves", to = "clerk" }, { from = "clerk", to = "printer" }])");
+  EXPECT_THAT(apply("1", "1", {"--stop"}, 2), HasSubstr("have had other fields in one place"));
+}
+
+TEST_F(Growth, AChangeGivesThePlaceOfAFieldToAnotherOnlyAsAnotherType) {
+  run(1);
+  write("books.toml", std::string{clerk_and_printer} + "subscriber.raw.from = \"moves\"");
+  apply("2", "2");
+  Mover<LongMove>{connect()}.send({1, 900});
+  await_printed({"1:900"});
+  apply("1", "1");
+  const std::string refusal = apply("3", "3", {"--stop", "--lock-out"}, 2);
+  EXPECT_THAT(refusal, HasSubstr("--drop-messages 'raw'"));
+  apply("3", "3", {"--stop", "--lock-out", "--drop-messages=raw", "--drop-messages=books"});
+}
+
 TEST_F(Growth, AnotherEditNamesWhomItLocksOutAndFleetThenSaysWhy) {
   write_cluster(1);
   put("1", "1");
@@ -279,6 +312,32 @@ TEST_F(Growth, ASpoolOutlivesItsProgramsVersionsAndWaitsForAFieldThatThePortLack
   rolled_back.flush(long_enough);
   const auto saved = connect().subscribe<LongMove>({.ports = {"moves"}, .from_start = true});
   for (const char* move : {"1", "2", "3:900", "4"}) EXPECT_EQ(next_of(*saved), move);
+}
+
+TEST_F(Growth, AReaderOfJsonThatIsBehindAChangeLosesNoField) {
+  run(1);
+  Program& tail = command({"tail", "--durable=books", "--count=2", "--timeout=90s"});
+  Mover<ShortMove>{connect()}.send({1});
+  await("the first move", [&] { return tail.out().ends_with('\n'); });
+  tail.signal(SIGSTOP);
+  apply("2", "2");
+  Mover<LongMove>{connect()}.send({2, 900});
+  await_printed({"1", "2:900"});
+  write("books.toml", std::string{clerk_and_printer} +
+                          "federate.second.type = \"Printer\"\nfederate.second.optional = [\"moves\"]");
+  apply("2", "2", {"--stop"});
+  tail.signal(SIGCONT);
+
+  // It goes on by itself if the move had not reached it before the change.
+  json last;
+  if (tail.exit_code() == 0) {
+    last = json_lines(tail.out()).back();
+  } else {
+    EXPECT_THAT(tail.err(), HasSubstr("gained a field before a change"));
+    do last = output_of({"tail", "--durable=books", "--count=1", "--timeout=90s"}).at(0);
+    while (last.at("value").at("container") == 1);
+  }
+  EXPECT_EQ(last.at("value").value("weight_kg", 0), 900);
 }
 
 TEST_F(Growth, CommandsThatSpeakJsonLearnOfFieldsWhileTheyRun) {

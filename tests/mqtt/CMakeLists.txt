@@ -4,8 +4,9 @@ target_compile_definitions(bridge_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarde
                                                BOOKS_MODULE="$<TARGET_FILE:books>"
                                                VDA5050_MODULE="$<TARGET_FILE:vda5050>"
                                                VDA5050_EXAMPLE="${PROJECT_SOURCE_DIR}/examples/vda5050"
+                                               VERSIONS="$<TARGET_FILE_DIR:clerk_1>"
                                                MQTT_PAGE="${PROJECT_SOURCE_DIR}/docs/mqtt.md")
-add_dependencies(bridge_test tagwarden books vda5050)
+add_dependencies(bridge_test tagwarden books vda5050 clerk_1 clerk_2)
 
 # They use the Python package, which is not built with sanitizers.
 if(NOT TAGWARDEN_SANITIZE)

@@ -14,6 +14,9 @@
 namespace tw::client {
 namespace {
 
+constexpr const char* out_of_reach = "the shard that records new names is out of reach";
+constexpr std::chrono::milliseconds between_questions{100};
+
 /// Types match by their fields, not by their C++ names, so a client may declare its own.
 std::optional<std::string> find_other_shape(const std::string& port, const Schema& actual,
                                             const Schema& expected) {
@@ -119,8 +122,23 @@ std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Quest
 
 protocol::Ports require_all_names(Hub& hub, const protocol::Question& question) {
   std::optional<protocol::Ports> answer = ask_for_all_names(hub, question);
-  if (!answer) throw Unavailable("the shard that records new names is out of reach");
+  if (!answer) throw Unavailable(out_of_reach);
   return *std::move(answer);
+}
+
+protocol::Ports await_all_names(Hub& hub, const protocol::Question& question) {
+  for (const Instant deadline = instant_in(hub.options().timeout);;
+       std::this_thread::sleep_for(between_questions)) {
+    std::optional<protocol::Ports> answer = hub.with_current([&](Hub& current) {
+      std::optional<protocol::Ports> all = ask_for_all_names(current, question);
+      if (all) return all;
+      current.run([&] { current.report(out_of_reach); });
+      current.find_ports(question, nullptr, {});  // This throws after a change.
+      return all;
+    });
+    if (answer) return *std::move(answer);
+    if (steady_now() > deadline) throw Unavailable(out_of_reach);
+  }
 }
 
 protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, protocol::Ports found,
@@ -131,7 +149,7 @@ protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, p
   if (unknown->remedy.empty()) refuse_type(hub, unknown->port, unknown->what, holder);
   // Names are never taken back, so any node's yes is enough. But a node may not have heard of the latest.
   for (const Instant deadline = instant_in(hub.options().timeout); steady_now() < deadline;
-       std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
+       std::this_thread::sleep_for(between_questions)) {
     std::optional<Unknown> refusal;
     std::vector<protocol::Ports> answers = ask_keepers_of_names(hub, question);
     answers.push_back(hub.find_ports(question, nullptr, {}));
@@ -144,7 +162,7 @@ protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, p
     if (refusal)
       refuse_type(hub, refusal->port, fmt::format("{}. {}", refusal->what, refusal->remedy), holder);
   }
-  throw Unavailable(unknown->what + " so far: the shard that records new names is out of reach");
+  throw Unavailable(unknown->what + " so far: " + out_of_reach);
 }
 
 }  // namespace tw::client

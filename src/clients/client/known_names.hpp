@@ -20,6 +20,8 @@ protocol::Ports with_known_names(Hub& hub, const protocol::Question& question, p
 std::optional<protocol::Ports> ask_for_all_names(Hub& hub, const protocol::Question& question);
 /// The same, or it throws Unavailable.
 protocol::Ports require_all_names(Hub& hub, const protocol::Question& question);
+/// The same, but it first tries for the client's timeout, and across changes.
+protocol::Ports await_all_names(Hub& hub, const protocol::Question& question);
 
 /// The answers of the nodes that may lead the shard which decides names and settings.
 std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question);

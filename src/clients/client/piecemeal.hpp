@@ -21,6 +21,7 @@ class PiecemealSubscription : public Subscription {
   /// Where the shards have had it begin, so far.
   [[nodiscard]] virtual Places first_places() const = 0;
   /// They ask the directory again for what they lack, as those of a Relay do.
+  /// For the last message taken.
   virtual std::shared_ptr<Enumerators> enumerators_of(const Source& source) = 0;
 };
 

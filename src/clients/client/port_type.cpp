@@ -32,21 +32,30 @@ std::optional<std::string> find_other_meaning(const Facts& before, const Facts& 
 }  // namespace
 
 PortType::Found::Found(const protocol::Ports& ports, const Facts& of_program)
-    : schemas(ports.schemas), facts(ports.facts), declared(with_short_names(of_program)) {}
+    : schemas(ports.schemas),
+      facts(ports.facts),
+      declared(with_short_names(of_program)),
+      generation(ports.generation) {}
 
 PortType::PortType(const std::shared_ptr<const Found>& found, std::uint32_t schema)
     : schema_(found, &found->schemas.at(schema)) {
   learn(found, schema);
 }
 
-Facts PortType::latest_facts() const {
+Facts PortType::latest_facts(std::optional<std::uint32_t> generation) const {
   const std::scoped_lock lock(mutex_);
-  return *told_.back();
+  Facts facts = *told_.back();
+  if (told_in_ > generation.value_or(told_in_))
+    std::erase_if(facts, [&](const Fact& fact) {
+      return is_of_a_field(fact) && std::ranges::count(fields_, fact) == 0;
+    });
+  return facts;
 }
 
 void PortType::learn(const std::shared_ptr<const Found>& found, std::uint32_t schema) {
   const std::scoped_lock lock(mutex_);
   put_last(told_, {found, &found->facts.at(schema)});
+  told_in_ = found->generation;
   if (!found->declared.empty()) put_last(declared_, {found, &found->declared});
 }
 
@@ -89,22 +98,31 @@ void PortType::require_alike(const protocol::Ports& later, const protocol::PortE
 }
 
 std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
-                                              const std::shared_ptr<PortType>& type) {
+                                              const std::shared_ptr<PortType>& type,
+                                              std::optional<std::uint32_t> generation) {
   const protocol::FindPorts question{{std::move(port)}};
-  const auto learn = [type](protocol::Ports latest) {
-    const std::uint32_t schema = latest.ports.at(0).schema;
-    type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), schema);
-    type->learn_fields(latest.facts[schema]);
-    return std::move(latest.facts[schema]);
+  const auto take_facts = [=] {
+    Facts facts = type->latest_facts(generation);
+    type->learn_fields(facts);
+    return facts;
+  };
+  const auto learn = [=](const protocol::Ports& latest) {
+    type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), latest.ports.at(0).schema);
+    return take_facts();
   };
   const auto ask_again = [=] {
     return learn(hub->with_current([&](Hub& current) { return current.find_ports(question, nullptr, {}); }));
   };
-  return std::make_shared<Enumerators>(
-      type->latest_facts(), ask_again, [hub = std::move(hub), question, learn] {
-        std::optional<protocol::Ports> latest = ask_for_all_names(*current_hub(hub), question);
-        return latest ? learn(*std::move(latest)) : Facts{};
-      });
+  const auto ask_keeper = [=] {
+    const protocol::Ports latest = await_all_names(*hub, question);
+    if (latest.generation > generation.value_or(latest.generation))
+      throw ClientError(
+          fmt::format("{} gained a field before a change, so a message from then cannot be read whole; start "
+                      "the client again",
+                      question.patterns.front()));
+    return learn(latest);
+  };
+  return std::make_shared<Enumerators>(take_facts(), ask_again, ask_keeper);
 }
 
 }  // namespace tw::client

@@ -26,12 +26,14 @@ class PortType {
     std::vector<Schema> schemas;
     std::vector<Facts> facts;
     Facts declared;
+    std::uint32_t generation;
   };
 
   PortType(const std::shared_ptr<const Found>& found, std::uint32_t schema);
 
   [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
-  [[nodiscard]] Facts latest_facts() const;
+  /// Without the fields that only a generation after that one has told of.
+  [[nodiscard]] Facts latest_facts(std::optional<std::uint32_t> generation = {}) const;
 
   /// Adds to what it knows.
   void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
@@ -48,12 +50,16 @@ class PortType {
   const std::shared_ptr<const Schema> schema_;
   mutable std::mutex mutex_;
   Facts fields_;
+  std::uint32_t told_in_ = 0;      // The generation of the latest.
   std::vector<SharedFacts> told_;  // The latest is last.
   std::vector<SharedFacts> declared_;
 };
 
 /// The latest names of the `port`. Its `type` learns of each that they ask for later.
+/// A change may give a field's place to another, so for messages of one `generation` no later one's fields
+/// count.
 std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
-                                              const std::shared_ptr<PortType>& type);
+                                              const std::shared_ptr<PortType>& type,
+                                              std::optional<std::uint32_t> generation = {});
 
 }  // namespace tw::client

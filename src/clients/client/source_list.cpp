@@ -42,9 +42,11 @@ void SourceList::learn(const protocol::Ports& ports, bool grows) {
   if (sources.size() > all().size()) versions_.push_back(std::move(sources));
 }
 
-std::shared_ptr<Enumerators> SourceList::enumerators_of(const Source& source, std::shared_ptr<Hub> hub) {
+std::shared_ptr<Enumerators> SourceList::enumerators_of(const Source& source, std::uint32_t generation,
+                                                        std::shared_ptr<Hub> hub) {
+  if (std::exchange(enumerators_generation_, generation) != generation) enumerators_.clear();
   std::shared_ptr<Enumerators>& names = enumerators_[source.index];
-  if (!names) names = make_enumerators(std::move(hub), source.name, types_.at(source.index));
+  if (!names) names = make_enumerators(std::move(hub), source.name, types_.at(source.index), generation);
   return names;
 }
 

@@ -26,15 +26,18 @@ class SourceList {
   [[nodiscard]] Places places_of(const protocol::Ports& found) const;
 
   [[nodiscard]] const std::vector<Source>& all() const { return versions_.back(); }
-  std::shared_ptr<Enumerators> enumerators_of(const Source& source, std::shared_ptr<Hub> hub);
+  /// For its messages of that generation.
+  std::shared_ptr<Enumerators> enumerators_of(const Source& source, std::uint32_t generation,
+                                              std::shared_ptr<Hub> hub);
 
  private:
   void learn(const protocol::Ports& ports, bool grows);
 
   const Facts declared_;
   std::list<std::vector<Source>> versions_{1};
-  std::vector<std::shared_ptr<PortType>> types_;  // By index.
-  std::map<std::uint32_t, std::shared_ptr<Enumerators>> enumerators_;
+  std::vector<std::shared_ptr<PortType>> types_;                       // By index.
+  std::map<std::uint32_t, std::shared_ptr<Enumerators>> enumerators_;  // By index.
+  std::uint32_t enumerators_generation_ = 0;
   std::map<std::string, std::uint32_t> indexes_;
 };
 

@@ -111,7 +111,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   std::shared_ptr<Enumerators> enumerators_of(const Source& source) override {
     const std::scoped_lock lock(mutex_);
-    return sources_.enumerators_of(source, hub_.shared());
+    return sources_.enumerators_of(source, generation_in_hand_, hub_.shared());
   }
 
   std::optional<Received> next(Duration wait) override {
@@ -426,6 +426,7 @@ class ShardSubscription final : public PiecemealSubscription {
     ByteView rest = ByteView{arrival.messages}.subspan(arrival.read);
     const protocol::MessageView view = protocol::take_message(rest);
     Received message = received(arrival, view);
+    generation_in_hand_ = arrival.lane->generation;
     arrival.read = arrival.messages.size() - rest.size();
     if (!arrival.lane->is_former) taken_[index_of(*arrival.lane)] = view.after;
     if (releases_) record_release(message);
@@ -663,6 +664,7 @@ class ShardSubscription final : public PiecemealSubscription {
   const SubscriptionOptions options_;
   SourceList sources_;
   std::uint32_t generation_ = hub_->topology().generation;  // That of its lanes.
+  std::uint32_t generation_in_hand_ = generation_;          // That of the last message taken.
   std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
   std::shared_ptr<SharedReleases> releases_;
   std::uint64_t fingerprint_ = 0;

@@ -75,8 +75,7 @@ class Outbound final : public Leg {
 
   struct Target {
     std::string topic;
-    Format format = Format::json;
-    module::JsonStyle style;
+    const OutRoute* route = nullptr;
   };
 
   struct Event {
@@ -86,23 +85,15 @@ class Outbound final : public Leg {
     std::optional<int> number;  // On the link.
   };
 
-  /// A change may give a durable subscriber more sources, and its enums other names. Routes of commands are
-  /// laid out again instead.
+  /// A change may give a durable subscriber more sources. Routes of commands are laid out again instead.
   void renew_targets() {
     const std::uint32_t generation = commands() ? 0 : subscription_->generation();
     if (targets_generation_ == generation) return;
-    for (client::FoundPort& found : sources_of(client_, route_))
-      enumerators_[found.port.name] = std::move(found.enumerators);
     targets_generation_ = generation;
     targets_.clear();
     for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
-      for (const OutRoute& route : routes_) {
-        Enumerators* names = enumerators_[source.name].get();
-        targets.push_back({topic_for(route.topic, source.name),
-                           route.format,
-                           {route.names_enums ? names : nullptr, route.has_nulls, names}});
-      }
+      for (const OutRoute& route : routes_) targets.push_back({topic_for(route.topic, source.name), &route});
     }
   }
 
@@ -460,7 +451,11 @@ class Outbound final : public Leg {
       publication.properties.emplace_back("expires_unix_ms", std::to_string(unix_time->count()));
       publication.expiry = std::chrono::ceil<std::chrono::seconds>(left);
     }
-    publication.payload = write_payload(target.format, message, unix_time, target.style);
+    const OutRoute& route = *target.route;
+    const std::shared_ptr<Enumerators> names = subscription_->enumerators_of(*message.source);
+    publication.payload =
+        write_payload(route.format, message, unix_time,
+                      {route.names_enums ? names.get() : nullptr, route.has_nulls, names.get()});
     return publication;
   }
 
@@ -479,8 +474,7 @@ class Outbound final : public Leg {
   bool just_refused_ = false;
   TopicTrials trials_;
   bool is_trying_ = false;
-  std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
-  std::vector<std::vector<Target>> targets_;                         // By source.
+  std::vector<std::vector<Target>> targets_;  // By source.
   std::optional<std::uint32_t> targets_generation_;
   DeniedTopics denied_;
   std::optional<SentAhead> sent_ahead_;  // For events.

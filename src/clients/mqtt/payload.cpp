@@ -46,7 +46,8 @@ void check_format(Format format, const Schema& schema, const std::string& port) 
 }
 
 Reading read_payload(const InRoute& route, const Schema& schema, ByteView payload,
-                     const UnknownField& unknown, Enumerators* names) {
+                     const UnknownField& unknown, Enumerators* names,
+                     Enumerators::Clock::time_point came_by) {
   if (payload.size() > config::max_json_bytes)
     throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
   const Format format = route.format;
@@ -67,7 +68,7 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
     if (field != route.id && field != route.sequence) unknown(field);
   };
   if (format == Format::json) {
-    Bytes value = module::from_wider_json(schema, json, unused, names);
+    Bytes value = module::from_wider_json(schema, json, unused, names, came_by);
     if (!route.id.empty() && route.id != whole_payload && field_of(json, route.id) == nullptr)
       throw Error("it lacks the field '{}', which is its route's id", route.id);
     return {.value = std::move(value), .number = number_in(json, route)};
@@ -76,7 +77,8 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
   const config::Envelope envelope = config::open_envelope(std::move(json), unused);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
   Reading reading{.tag = envelope.tag, .progress = envelope.progress, .number = number};
-  if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown, names);
+  if (envelope.value)
+    reading.value = module::from_wider_json(schema, *envelope.value, unknown, names, came_by);
   return reading;
 }
 

@@ -26,7 +26,8 @@ using UnknownField = std::function<void(const std::string&)>;
 
 Reading read_payload(
     const InRoute& route, const Schema& schema, ByteView payload,
-    const UnknownField& unknown = [](const std::string&) {}, Enumerators* names = nullptr);
+    const UnknownField& unknown = [](const std::string&) {}, Enumerators* names = nullptr,
+    Enumerators::Clock::time_point came_by = {});
 
 /// `expires` is a command's deadline, since 1970.
 std::string write_payload(Format format, const Received& message,

@@ -91,13 +91,13 @@ client::Relay& ShardFeed::asker() {
 }
 
 /// Anything that the node would refuse for its content is thrown here.
-Reading ShardFeed::read(const Delivery& delivery) {
+Reading ShardFeed::read(const Delivery& delivery, Enumerators::Clock::time_point came_by) {
   const Message& message = *delivery.message;
   const RawPort& port = delivery.target->port;
   Reading reading = read_payload(
       *delivery.target->route, *port.schema, message.payload,
       [&](const std::string& field) { complaints_.note_unknown(message.topic, field); },
-      delivery.target->enumerators.get());
+      delivery.target->enumerators.get(), came_by);
   if (reading.value && reading.value->size() > max_payload_bytes)
     throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
   if (reading.value && module::repeats_a_key(*port.schema, ports_[port.handle].dicts, *reading.value))
@@ -129,6 +129,7 @@ std::vector<ShardFeed::Item> ShardFeed::sift(std::span<const Delivery> deliverie
   std::vector<Item> items;
   std::vector<Dropped> dropped;
   std::size_t overtaken = 0;
+  const auto came_by = Enumerators::Clock::now();
   for (const Delivery& delivery : deliveries) {
     const auto drop = [&](std::atomic<std::uint64_t>& count, std::string cause) {
       ++count;
@@ -136,7 +137,7 @@ std::vector<ShardFeed::Item> ShardFeed::sift(std::span<const Delivery> deliverie
     };
     Reading reading;
     try {
-      reading = read(delivery);
+      reading = read(delivery, came_by);
     } catch (const Error& error) {
       drop(shared_.counts.rejected, error.what());
       continue;

@@ -76,7 +76,7 @@ class ShardFeed {
   client::Relay& asker();
   [[nodiscard]] std::optional<protocol::Numbered> number_of(const Message& message,
                                                             const Reading& reading) const;
-  Reading read(const Delivery& delivery);
+  Reading read(const Delivery& delivery, Enumerators::Clock::time_point came_by);
   bool is_too_far_ahead(const RawPort& port, Tag tag);
   std::vector<Item> sift(std::span<const Delivery> deliveries);
   void add_id(const Item& item, protocol::Relayed& terms);

@@ -10,8 +10,8 @@
 namespace tw {
 
 Enumerators::Enumerators(const Facts& facts, std::function<Facts()> ask_again,
-                         std::function<Facts()> ask_for_fields)
-    : ask_again_(std::move(ask_again)), ask_for_fields_(std::move(ask_for_fields)) {
+                         std::function<Facts()> ask_keeper)
+    : ask_again_(std::move(ask_again)), ask_keeper_(std::move(ask_keeper)) {
   learn(facts);
 }
 
@@ -45,7 +45,7 @@ std::optional<Value> Enumerators::find(const std::string& field, std::map<Key, V
 }
 
 bool Enumerators::is_new_miss(std::string miss) {
-  if (const auto now = std::chrono::steady_clock::now(); now > forget_misses_at_) {
+  if (const auto now = Clock::now(); now > forget_misses_at_) {
     misses_.clear();
     forget_misses_at_ = now + std::chrono::seconds{1};
   }
@@ -75,24 +75,32 @@ const Schema& Enumerators::longest(const Schema& known) {
   return is_longer(versions_.back(), known) ? versions_.back() : known;
 }
 
-void Enumerators::ask_for_field(const std::string& miss) {
-  constexpr std::size_t most_misses = 32;
-  if (const auto now = std::chrono::steady_clock::now(); now > forget_missed_fields_at_) {
-    missed_fields_.clear();
-    forget_missed_fields_at_ = now + std::chrono::minutes{1};
-  }
-  if (ask_for_fields_ && missed_fields_.size() < most_misses && missed_fields_.insert(miss).second)
-    learn(ask_for_fields_());
+/// Other threads need no answer for what is known, so they are not held up.
+Enumerators::Clock::time_point Enumerators::ask(std::unique_lock<std::mutex>& lock,
+                                                const std::function<Facts()>& whom) {
+  const Clock::time_point now = Clock::now();
+  lock.unlock();
+  const Facts facts = whom();
+  lock.lock();
+  learn(facts);
+  asked_at_ = std::max(asked_at_, now);
+  return now;
 }
 
 const Schema& Enumerators::version_after(const Schema& known) {
-  const std::scoped_lock lock(mutex_);
-  if (&longest(known) == &known && ask_for_fields_ && is_new_miss(std::to_string(known.nodes.size())))
-    learn(ask_for_fields_());
+  std::unique_lock lock(mutex_);
+  const auto is_missing = [&] { return &longest(known) == &known; };
+  if (ask_keeper_ && is_missing() && Clock::now() > no_longer_version_until_) {
+    ask(lock, ask_again_);
+    if (is_missing()) ask(lock, ask_keeper_);
+    if (is_missing()) no_longer_version_until_ = Clock::now() + std::chrono::seconds{1};
+  }
   return longest(known);
 }
 
-const Schema& Enumerators::version_with(const Schema& known, const std::string& field) {
+const Schema& Enumerators::version_with(const Schema& known, const std::string& field,
+                                        Clock::time_point came_by) {
+  constexpr std::size_t most_denied = 10'000;
   const auto has_it = [&](const Schema& version) {
     for (std::size_t at = 1; at < version.nodes.size(); at = end_of(version, at)) {
       if (version.nodes[at].field == field) return true;
@@ -100,11 +108,18 @@ const Schema& Enumerators::version_with(const Schema& known, const std::string& 
     return false;
   };
   const Schema* version = &known;
-  if (!has_it(known)) {
-    const std::scoped_lock lock(mutex_);
-    if (!has_it(longest(known))) ask_for_field(field);
-    if (has_it(longest(known))) version = &longest(known);
+  if (has_it(known)) return *version;
+  std::unique_lock lock(mutex_);
+  const auto is_missing = [&] { return ask_keeper_ && !has_it(longest(known)); };
+  const std::size_t key = std::hash<std::string>{}(field);
+  if (is_missing() && denied_.contains(key)) {
+    if (asked_at_ + std::chrono::minutes{1} < came_by) ask(lock, ask_again_);
+  } else if (is_missing()) {
+    if (asked_keeper_at_ < came_by) asked_keeper_at_ = ask(lock, ask_keeper_);
+    if (denied_.size() == most_denied) denied_.clear();
+    denied_.insert(key);
   }
+  if (has_it(longest(known))) version = &longest(known);
   return *version;
 }
 

@@ -17,10 +17,11 @@ namespace tw {
 /// New code may add names at any time, so one that is missing is asked for again. Any thread may call it.
 class Enumerators {
  public:
-  /// The `facts` may be those of several readers. `ask_again` gives the latest, and its exceptions pass.
-  /// `ask_for_fields` does the same, but gives none where that would wait or throw.
-  Enumerators(const Facts& facts, std::function<Facts()> ask_again,
-              std::function<Facts()> ask_for_fields = {});
+  using Clock = std::chrono::steady_clock;
+
+  /// The `facts` may be those of several readers. `ask_again` gives the latest that any node has, and
+  /// `ask_keeper` waits for the node that has them all. Their exceptions pass.
+  Enumerators(const Facts& facts, std::function<Facts()> ask_again, std::function<Facts()> ask_keeper = {});
 
   std::optional<std::int64_t> number_of(const std::string& field, const std::string& name);
   std::optional<std::string> name_of(const std::string& field, std::int64_t number);
@@ -29,7 +30,8 @@ class Enumerators {
 
   /// These two give a longer version of the type, which lasts as long as this does, or else `known`.
   const Schema& version_after(const Schema& known);
-  const Schema& version_with(const Schema& known, const std::string& field);
+  /// The message with that field was there by `came_by`.
+  const Schema& version_with(const Schema& known, const std::string& field, Clock::time_point came_by);
 
  private:
   struct Field {
@@ -42,20 +44,23 @@ class Enumerators {
   std::optional<Value> find(const std::string& field, std::map<Key, Value> Field::*table, const Key& key);
   bool is_new_miss(std::string miss);
   const Schema& longest(const Schema& known);
-  void ask_for_field(const std::string& miss);
+  /// Returns when the question began.
+  Clock::time_point ask(std::unique_lock<std::mutex>& lock, const std::function<Facts()>& whom);
 
   std::function<Facts()> ask_again_;
-  std::function<Facts()> ask_for_fields_;
+  std::function<Facts()> ask_keeper_;
   std::mutex mutex_;
   std::map<std::string, Field> fields_;
   std::set<std::string> misses_;
-  std::chrono::steady_clock::time_point forget_misses_at_;
+  Clock::time_point forget_misses_at_;
   std::set<Fact> gained_fields_;
   std::deque<Schema> versions_;  // Ever longer.
   bool has_longest_ = false;
-  /// Devices may send fields that no version has, and those must not cost a question each.
-  std::set<std::string> missed_fields_;
-  std::chrono::steady_clock::time_point forget_missed_fields_at_;
+  /// Hashes of the keys that the keeper has denied. Devices may send such keys in every message.
+  std::set<std::size_t> denied_;
+  Clock::time_point asked_keeper_at_;          // When the last answered question began.
+  Clock::time_point asked_at_;                 // The same, of any node.
+  Clock::time_point no_longer_version_until_;  // So that a flood of garbage costs few questions.
 };
 
 }  // namespace tw

@@ -300,11 +300,12 @@ struct Encoder {
 };
 
 Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults, Enumerators* names = nullptr,
-                  const std::function<void(const std::string&)>* unknown = nullptr) {
+                  const std::function<void(const std::string&)>* unknown = nullptr,
+                  Enumerators::Clock::time_point came_by = Enumerators::Clock::now()) {
   static const Schema no_fields{.nodes = {{.kind = Kind::record}}};
   const Schema* version = schema.nodes.empty() ? &no_fields : &schema;
   if (names != nullptr && value.is_object() && can_grow(schema)) {
-    for (const auto& entry : value.items()) version = &names->version_with(*version, entry.key());
+    for (const auto& entry : value.items()) version = &names->version_with(*version, entry.key(), came_by);
   }
   Encoder encoder{*version, {}, unknown, names};
   encoder.write(0, value, {}, defaults);
@@ -335,8 +336,9 @@ Bytes from_json(const Schema& schema, const Json& value, Enumerators* names) {
 }
 
 Bytes from_wider_json(const Schema& schema, const Json& value,
-                      const std::function<void(const std::string&)>& unknown, Enumerators* names) {
-  return encode_json(schema, value, nullptr, names, &unknown);
+                      const std::function<void(const std::string&)>& unknown, Enumerators* names,
+                      Enumerators::Clock::time_point came_by) {
+  return encode_json(schema, value, nullptr, names, &unknown, came_by);
 }
 
 Bytes from_json(const Schema& schema, const Json& value, ByteView defaults) {

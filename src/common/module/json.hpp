@@ -32,9 +32,11 @@ nlohmann::json take_json(Schema::Kind kind, ByteView& in);
 /// With `names`, an enum's value may be given by its name too, and a later version's fields are taken.
 Bytes from_json(const Schema& schema, const nlohmann::json& value, Enumerators* names = nullptr);
 
-/// The same, but a field that the type lacks is passed over, and `unknown` hears its name.
+/// The same, but a field that the type lacks is passed over, and `unknown` hears its name. The
+/// value was there by `came_by`, so any later answer about the type's fields holds for it.
 Bytes from_wider_json(const Schema& schema, const nlohmann::json& value,
-                      const std::function<void(const std::string&)>& unknown, Enumerators* names = nullptr);
+                      const std::function<void(const std::string&)>& unknown, Enumerators* names,
+                      Enumerators::Clock::time_point came_by);
 
 /// The same as the first, but a field left out, at any depth of records, keeps its value in the encoded
 /// `defaults`.

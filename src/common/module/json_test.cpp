@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "base/growth.hpp"
 #include "module/conform.hpp"
 #include "tagwarden/facts.hpp"
 #include "tagwarden/message.hpp"
@@ -181,6 +182,55 @@ TEST(JsonNames, ThatNewCodeAddsAreAskedFor) {
   Enumerators names{earlier, facts_of_signal};
   EXPECT_EQ(names.names_in(".next[]").size(), 2U);
   EXPECT_EQ(names.number_of(".next[]", "green"), 1);
+}
+
+struct Short {
+  std::uint8_t box;
+};
+
+struct Long {
+  std::uint8_t box;
+  std::optional<std::uint8_t> weight;
+};
+
+class JsonFields : public testing::Test {
+ protected:
+  Bytes read(const nlohmann::json& value,
+             Enumerators::Clock::time_point came_by = Enumerators::Clock::now()) {
+    return from_wider_json(
+        schema_of<Short>(), value, [](const std::string&) {}, &names_, came_by);
+  }
+
+  void add_weight() { table_ = field_facts(schema_of<Long>(), "in"); }
+
+  Facts table_;
+  bool is_in_reach_ = true;
+  int questions_ = 0;
+  Enumerators names_{{},
+                     [] { return Facts{}; },
+                     [this] {
+                       if (!is_in_reach_) throw std::runtime_error("out of reach");
+                       ++questions_;
+                       return table_;
+                     }};
+};
+
+TEST_F(JsonFields, AreNotPassedOverWithoutAnAnswer) {
+  add_weight();
+  is_in_reach_ = false;
+  EXPECT_THROW(read({{"box", 1}, {"weight", 9}}), std::runtime_error);
+  EXPECT_THROW(to_json(schema_of<Short>(), to_bytes(Long{1, 9}), {.fields = &names_}), std::runtime_error);
+  is_in_reach_ = true;
+  EXPECT_EQ(read({{"box", 1}, {"weight", 9}}), to_bytes(Long{1, 9}));
+}
+
+TEST_F(JsonFields, AreFoundAfterManyStrayKeysWhichCostOneQuestion) {
+  const auto came_by = Enumerators::Clock::now();
+  for (int key = 0; key < 100; ++key) read({{"box", 1}, {std::to_string(key), 0}}, came_by);
+  EXPECT_EQ(read({{"box", 1}, {"0", 0}}), to_bytes(Short{1}));
+  EXPECT_EQ(questions_, 1);
+  add_weight();
+  EXPECT_EQ(read({{"box", 1}, {"weight", 9}}), to_bytes(Long{1, 9}));
 }
 
 TEST(AnyJsonField, ShowsTextThatIsNoJsonAsAString) {
