@@ -1,5 +1,7 @@
 #include "change/carry_names.hpp"
 
+#include <fmt/core.h>
+
 #include "model/name_table.hpp"
 #include "model/stop_plan.hpp"
 
@@ -62,7 +64,17 @@ void carry_names(const Crossing& crossing) {
   const Plan& plan = crossing.after.plan();
   NameTable table{plan};
   // Apart from the enumerators, since an objection to one of those does not free a field's place.
-  std::vector<TypeFacts> claims = table.add_fitting(claimed_fields(earlier));
+  const std::vector<TypeFacts> fields = claimed_fields(earlier);
+  std::vector<TypeFacts> claims = table.add_fitting(fields);
+  // Saved messages and clients may still have such a field, so it cannot be left out.
+  for (const TypeFacts& port : fields) {
+    for (const std::string& objection : table.objections({&port, 1})) {
+      crossing.review.obstacles.push_back(
+          fmt::format("ports would be connected whose messages have had other fields in one place, so put a "
+                      "federate between them that converts: {}",
+                      objection));
+    }
+  }
   for (const ShardSpec& shard : plan.shards)
     crossing.heirs[shard.id].tables.claims = fields_of(shard.types, claims);
   std::ranges::move(table.add_fitting(earlier), std::back_inserter(claims));
