@@ -4,17 +4,19 @@
 #include <string_view>
 
 #include "base/error.hpp"
+#include "base/levels.hpp"
 
 namespace tw {
 
-/// Of everything that is written. Every earlier one is read. docs/formats.md says what a change to it takes.
+/// The latest, which is also the highest level. Every earlier one is read.
 inline constexpr std::uint32_t format_version = 6;
 
 /// Throws Error, naming the file, unless this Tagwarden reads that version.
 inline void require_format(std::uint32_t version, std::string_view file) {
-  if (version >= 1 && version <= format_version) return;
+  const std::uint32_t latest = own_build().levels.highest;
+  if (version >= 1 && version <= latest) return;
   throw Error("{} is in format {}, {} than the format {} that this Tagwarden writes", file, version,
-              version > format_version ? "newer" : "older", format_version);
+              version > latest ? "newer" : "older", latest);
 }
 
 }  // namespace tw

@@ -87,6 +87,31 @@ void drop_markers_of_a_lost_log(const fs::path& directory) {
   disk->sync_names();
 }
 
+/// The file is the level as text, so that every release can read it.
+std::uint32_t promise_of(const fs::path& folder) {
+  if (!fs::exists(folder / promise_file)) return first_level;
+  const Bytes file = read_file(folder / promise_file);
+  const std::string text{file.begin(), file.end()};
+  std::uint32_t level = 0;
+  std::from_chars(text.data(), text.data() + text.size(), level);
+  if (text != fmt::format("{}\n", level))
+    throw Error("{} is damaged. Copy it from another node's folder", (folder / promise_file).string());
+  return level;
+}
+
+/// Call it before any other file is read, since those may be of a later format.
+const fs::path& keep_promise_of(const fs::path& folder) {
+  const std::uint32_t level = promise_of(folder);
+  if (const Build& own = own_build(); level > own.levels.highest) {
+    throw Error(
+        "{} has been upgraded to level {} for good, and Tagwarden {} runs only at {}. Install the later "
+        "version again",
+        folder.string(), level, own.version, own.levels.text());
+  }
+  allow_no_level_below(level);
+  return folder;
+}
+
 void check_unused(const fs::path& path) {
   if (is_data_folder(path)) {
     const FolderView folder{path};
@@ -170,7 +195,7 @@ void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& iden
 }
 
 DataFolder::DataFolder(const fs::path& path, const Expected& expected)
-    : FolderView(path), lock_(std::make_unique<Lock>(path)) {
+    : FolderView(keep_promise_of(path)), lock_(std::make_unique<Lock>(path)) {
   if (!expected.may_be_frozen && fs::exists(path / frozen_file)) {
     throw Error(
         "{} is frozen for a change. Finish that with `tagwarden change`, or call it off with `tagwarden "
@@ -209,6 +234,15 @@ OpenedLog DataFolder::open_log(ShardId shard, storage::LogOptions options,
 
 void DataFolder::store_nodes(const KnownNodes& known) const {
   store(path() / nodes_file, known, seed_of(identity(), node()));
+}
+
+void DataFolder::promise(std::uint32_t level) const {
+  if (const Build& own = own_build(); level > own.levels.highest)
+    throw Error("it runs Tagwarden {}, which has only {}", own.version, own.levels.text());
+  if (level <= promise_of(path())) return;
+  const std::string text = fmt::format("{}\n", level);
+  write_file(path() / promise_file, Bytes{text.begin(), text.end()});
+  allow_no_level_below(level);
 }
 
 bool DataFolder::drained() const { return fs::exists(path() / drained_file); }

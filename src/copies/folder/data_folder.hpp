@@ -133,6 +133,10 @@ class DataFolder : public FolderView {
 
   void store_nodes(const KnownNodes& known) const;
 
+  /// From now on, no Tagwarden opens the folder that cannot run at that level. Neither does this process run
+  /// below it.
+  void promise(std::uint32_t level) const;
+
   /// An operator has taken leadership off this node.
   [[nodiscard]] bool drained() const;
   void set_drained(bool drained) const;

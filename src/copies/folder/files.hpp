@@ -20,6 +20,7 @@ inline constexpr const char* changing_file = "changing";    // These three are o
 inline constexpr const char* release_file = "release";
 inline constexpr const char* end_file = "end";  // Of an earlier generation.
 inline constexpr const char* drained_file = "drained";
+inline constexpr const char* promise_file = "promise";
 inline constexpr const char* superseded_file = "superseded";
 inline constexpr const char* facts_file = "facts";    // Only format 3 wrote it.
 inline constexpr const char* claims_file = "claims";  // Only formats 4 and 5 did.

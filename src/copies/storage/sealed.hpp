@@ -16,7 +16,7 @@ inline constexpr std::size_t seal_front_bytes = 16;
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed);
 
-Bytes seal(ByteView body, std::uint64_t seed = 0, std::uint32_t version = format_version);
+Bytes seal(ByteView body, std::uint64_t seed = 0, std::uint32_t version = allowed_levels().lowest);
 
 /// The size of the envelope that starts with `front`, or nothing if none does.
 std::optional<std::uint64_t> sealed_size(ByteView front);

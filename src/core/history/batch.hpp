@@ -122,7 +122,11 @@ class Writer {
     constexpr std::size_t position = boost::mp11::mp_find<Note, Alternative>::value;
     static_assert(position < std::variant_size_v<Note>);
     if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
-    out_.number(head(Kind::note, position + note_ids_per_format * (format_of<Alternative>() - 1)));
+    std::uint32_t format = format_of<Alternative>();
+    // So no reader of an earlier release gets past a Level, or starts from a checkpoint after one.
+    if constexpr (std::is_same_v<Alternative, Level> || std::is_same_v<Alternative, Checkpoint>)
+      format = note.level;
+    out_.number(head(Kind::note, position + note_ids_per_format * (format - 1)));
     out_.sized([&] { put_packed(out_, note); });
   }
 
@@ -307,8 +311,8 @@ class Reader {
   void note(std::uint32_t id, Visitor& visit) {
     const std::size_t position = id % note_ids_per_format;
     const auto format = static_cast<std::uint32_t>(id / note_ids_per_format + 1);
-    if (position >= std::variant_size_v<Note> || format > format_version)
-      throw DecodeError("unknown record " + std::to_string(id));
+    if (position >= std::variant_size_v<Note> || format > format_version) [[unlikely]]
+      require_known(id, format);
     const ByteView body = take(in_, take_varint(in_));
     last_note_ = {id, body};
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
@@ -320,6 +324,15 @@ class Reader {
         from_packed<Alternative>(body, format).each([&](const Timeout& timeout) { offer(visit, timeout); });
       }
     });
+  }
+
+  [[gnu::cold, gnu::noinline]] static void require_known(std::uint32_t id, std::uint32_t format) {
+    if (const Build& own = own_build(); format > own.levels.highest) {
+      throw DecodeError("a record is of level " + std::to_string(format) + ", and Tagwarden " + own.version +
+                        " runs only at " + own.levels.text());
+    }
+    if (id % note_ids_per_format >= std::variant_size_v<Note>)
+      throw DecodeError("unknown record " + std::to_string(id));
   }
 
   static std::uint32_t move(std::uint32_t& last, std::uint32_t distance) {

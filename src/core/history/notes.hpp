@@ -13,6 +13,7 @@
 #include "base/code_id.hpp"
 #include "base/facts.hpp"
 #include "base/ids.hpp"
+#include "base/levels.hpp"
 #include "base/takeover_cause.hpp"
 #include "history/absences.hpp"
 #include "history/beat.hpp"
@@ -466,6 +467,12 @@ struct Total {
   std::uint64_t value = 0;
 };
 
+/// From here on the shard writes, sends and behaves by this level. In the shard that decides stops, this
+/// record is what raises the federation's.
+struct Level {
+  std::uint32_t level = first_level;
+};
+
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
   std::vector<LinkPosition> inbound;
@@ -507,6 +514,7 @@ struct Checkpoint {
   std::vector<Cut> cuts;            // For each reader that has yet to be told of some, their sum.
   Debts debts;
   Held held;
+  std::uint32_t level = first_level;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -598,6 +606,6 @@ using Note =
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
                  Holding, old::NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
                  NewSettings, ShardSettings, Edition, Move, Dropped, old::CodeSpans, Absence, Involved,
-                 Published, NodeList, Timeouts, Queued, Rebind, Switch, CodeDigest, Cut, Held>;
+                 Published, NodeList, Timeouts, Queued, Rebind, Switch, CodeDigest, Cut, Held, Level>;
 
 }  // namespace tw::history

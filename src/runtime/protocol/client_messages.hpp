@@ -243,7 +243,7 @@ using Request =
                  GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
                  GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
                  GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog, Resend,
-                 AwaitTakeover, FindSeats, Mend, TellCommands, TellMisfit>;
+                 AwaitTakeover, FindSeats, Mend, TellCommands, TellMisfit, RaiseLevel>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/levels.hpp"
 #include "history/excerpt.hpp"
 #include "model/known_nodes.hpp"
 #include "protocol/client_messages.hpp"
@@ -66,6 +67,15 @@ struct Drain {
 /// The node hands its shards over, and replaces its process with a fresh one. The answer is as for Drain.
 struct Restart {
   std::uint64_t process = 0;  // From its NodeStatus. A later process ignores the request.
+  bool installed = false;     // The fresh one runs the program that is installed now.
+};
+
+/// The answer is Installed.
+struct GetInstalled {};
+
+/// The node stores that it will never run below this level. The answer is as for Drain.
+struct Promise {
+  std::uint32_t level = 0;
 };
 
 /// A place in a copy's incident log. Page 0 stands for some way before its end.
@@ -181,7 +191,7 @@ struct Vouch {
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
                               Restart, GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode,
                               Download, ForeseeChange, PrepareChange, GetGenerationEnd, FindEndedPorts,
-                              GetMissed, AskBlackBox, MoveDevices, Vouch, HoldRoom>;
+                              GetMissed, AskBlackBox, MoveDevices, Vouch, HoldRoom, GetInstalled, Promise>;
 
 struct NodeEntry {
   std::string name;
@@ -273,6 +283,13 @@ struct NodeStatus {
   Duration uptime{};
   bool drained = false;
   std::vector<CopyStatus> copies;  // Those whose logs are open.
+  Build build{};                   // With the levels that its promise leaves.
+};
+
+/// The program that now has the name which the node's was started by.
+struct Installed {
+  Build build;
+  bool is_running = false;  // It is the very file that the node runs.
 };
 
 struct IncidentNews {
@@ -333,6 +350,6 @@ struct GenerationEnd {
 };
 
 using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, NodeChanges,
-                            StoredPlan, Taken, FilePiece, GenerationEnd, NodeGossip, Messages>;
+                            StoredPlan, Taken, FilePiece, GenerationEnd, NodeGossip, Messages, Installed>;
 
 }  // namespace tw::protocol

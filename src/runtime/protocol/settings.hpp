@@ -28,6 +28,7 @@ struct SettingsInForce {
   std::vector<CodeId> modules;  // Of each federate's last span. Unknown for devices and ports.
   std::vector<MendedFederate> mended;
   std::vector<TypeFacts> state_facts;  // Of its types' latest modules, and names that earlier ones had.
+  std::uint32_t level = first_level;
 };
 
 /// For the decider. The answer is Proposed, or Decided if this author's version is. It is refused while
@@ -61,10 +62,18 @@ struct DecideSettings {
 
 struct Decided {};
 
+/// The decider logs that level, unless the list of nodes is no longer the one whose nodes have all promised
+/// it. Any other shard asks the decider for the level now. The answer is SettingsInForce.
+struct RaiseLevel {
+  std::uint32_t level = 0;
+  std::uint64_t nodes_version = 0;
+};
+
 struct SettingsStatus {
   std::uint64_t version = 0;
   std::uint64_t decided = 0;  // Only the decider knows that.
   Time held_from = forever;   // Some federates wait there for the decider's word.
+  std::uint32_t level = first_level;
 };
 
 }  // namespace tw::protocol

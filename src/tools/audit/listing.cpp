@@ -31,10 +31,10 @@ Listing::Json to_json(const history::Overrun& overrun) {
 
 const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
-      "step",  "message", "effect",     "timeout",  "tardy",   "overrun", "maxwait",
-      "end",   "skip",    "quarantine", "release",  "leader",  "stop",    "gap",
-      "shift", "stall",   "lease",      "code",     "holding", "tenure",  "settings",
-      "move",  "dropped", "readmit",    "decision", "lack",    "mark",    "schedule"};
+      "step",     "message",    "effect",  "timeout",  "tardy",    "overrun", "maxwait", "end",
+      "skip",     "quarantine", "release", "leader",   "stop",     "gap",     "shift",   "stall",
+      "lease",    "code",       "holding", "tenure",   "settings", "move",    "dropped", "readmit",
+      "decision", "lack",       "mark",    "schedule", "level"};
   return kinds;
 }
 
@@ -152,6 +152,8 @@ void Listing::on(const history::Absence& absence) {
 void Listing::on(const history::Move& move) {
   list("move", none, {{"from", move.from}, {"to", move.to}, {"cause", move.cause_text()}});
 }
+
+void Listing::on(const history::Level& raised) { list("level", none, {{"level", raised.level}}); }
 
 void Listing::on(const history::Stall& stall) {
   list("stall", none, {{"from_ns", stall.from.count()}, {"until_ns", stall.until.count()}});

@@ -72,6 +72,7 @@ class Listing {
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);
   void on(const history::Move& move);
+  void on(const history::Level& raised);
   void on(const history::Claim& claim) { learn(claim.types); }
   void on(const history::Checkpoint& checkpoint) { learn(checkpoint.claims); }
 

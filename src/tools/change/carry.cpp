@@ -174,6 +174,8 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   if (review.edits.empty() && from == From::apply)
     review.edits.push_back({"started again", "the federation", "with the same files"});
 
+  std::uint32_t level = first_level;
+  for (const SavedShard& copy : copies) level = std::max(level, copy.tables.level);
   Standstill still = (from == From::backup ? settle_cut : settle)(old_atlas, std::move(copies));
   review.stop = still.stop;
   review.unclean = std::move(still.obstacles);
@@ -200,6 +202,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
     }
     named.erase(unknown_code);
     heirs[shard.id].tables.modules = {named.begin(), named.end()};
+    heirs[shard.id].tables.level = level;
     carried.modules.merge(named);
     carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,
                                       carried_pieces.empty() ? 0 : carried_pieces[shard.id]));

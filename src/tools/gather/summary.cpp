@@ -85,7 +85,7 @@ Summary load_summary(const std::filesystem::path& file) {
   ByteView rest = unpacked.body;
   Summary summary;
   try {
-    if (unpacked.format != format_version) throw DecodeError("its format is older");
+    if (unpacked.format < format_version) throw DecodeError("its format is older");
     unstow(rest, summary, unpacked.format);
     if (!rest.empty()) throw DecodeError("bytes are left over");
   } catch (const DecodeError& error) {

@@ -106,6 +106,7 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::Edition& edition) { tables_.edition = edition; },
       [&](const NodeList& nodes) { tables_.nodes = nodes; },
+      [&](const history::Level& raised) { tables_.level = raised.level; },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },

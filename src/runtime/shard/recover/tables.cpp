@@ -82,6 +82,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.settings = settings;
   checkpoint.edition = edition;
   checkpoint.nodes = nodes;
+  checkpoint.level = level;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
 }
@@ -124,6 +125,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   settings = checkpoint.settings;
   edition = checkpoint.edition;
   nodes = checkpoint.nodes;
+  level = checkpoint.level;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
 }

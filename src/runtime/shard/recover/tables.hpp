@@ -71,6 +71,7 @@ struct Tables {
   history::ShardSettings settings;
   history::Edition edition;
   NodeList nodes;
+  std::uint32_t level = first_level;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
 };
 

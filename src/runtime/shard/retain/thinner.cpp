@@ -68,6 +68,7 @@ class Sieve {
   void operator()(const history::Timeouts& timeouts) {
     if (needs(timeouts.first.federate)) kept_.copy(reader_.last_note());
   }
+  void operator()(const history::Level& /*for_stragglers*/) { kept_.copy(reader_.last_note()); }
   template <class Note>
   requires requires(Note note) { note.federate; }
   void operator()(const Note& note) {

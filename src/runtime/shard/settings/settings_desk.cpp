@@ -59,13 +59,14 @@ protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
 std::optional<SettingsAnswer> SettingsDesk::answer(ShardId shard, const SettingsQuestion& question) {
   expire();
   const bool is_news = edition_.version > question.version;
-  if (!is_news && !question.holds && !question.doubt) return std::nullopt;
+  if (!is_news && !question.holds && !question.doubt && tables_.level <= question.level) return std::nullopt;
   SettingsAnswer answer{question.version, edition_.version, open_ ? open_->proposal : next_};
   const auto part = std::ranges::lower_bound(edition_.parts, shard, {}, &history::EditionPart::shard);
   if (is_news && part != edition_.parts.end() && part->shard == shard) answer.packed = part->packed;
   if (is_news) answer.shared = edition_.shared;
   answer.fields = claimed_fields(tables_.claims);
   answer.doubt = question.doubt;
+  answer.level = tables_.level;
   return answer;
 }
 

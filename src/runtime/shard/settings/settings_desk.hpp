@@ -18,6 +18,7 @@ struct SettingsQuestion {
   std::uint64_t version = 0;  // The asker's.
   bool holds = false;         // Without this or a doubt, it needs an answer only if there is a later version.
   std::optional<Doubt> doubt{};
+  std::uint32_t level = first_level;  // The asker's. A higher one is news too.
 };
 
 /// It is sent once all that it says is committed.
@@ -29,6 +30,7 @@ struct SettingsAnswer {
   history::SharedSettings shared;   // If it is news.
   std::vector<TypeFacts> fields{};  // All that have been claimed.
   std::optional<Doubt> doubt{};     // The question's.
+  std::uint32_t level = first_level;
 };
 
 class SettingsDesk {

@@ -85,6 +85,30 @@ void SettingsKeeper::serve(ClientId client, const protocol::DecideSettings& aske
   if (decides_for(client)) parts_.reply_after_commit(client, desk_.decide(asked));
 }
 
+void SettingsKeeper::serve(ClientId client, const protocol::RaiseLevel& asked) {
+  const auto refuse = [&](std::string reason) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
+  };
+  if (asked.level > tables_.level) {
+    if (const Levels own = own_build().levels; !own.has(asked.level))
+      return refuse(fmt::format("the leader of shard {} runs only at {}", parts_.spec.id, own.text()));
+    if (!parts_.copy.decides_stops()) {
+      ask();
+    } else if (asked.nodes_version != tables_.nodes.version) {
+      return refuse("nodes have been added or retired meanwhile");
+    } else {
+      raise_level(asked.level);
+    }
+  }
+  parts_.reply_after_commit(client,
+                            protocol::SettingsInForce{.version = settings_.version, .level = tables_.level});
+}
+
+void SettingsKeeper::raise_level(std::uint32_t level) {
+  parts_.note(history::Level{tables_.level = level});
+  wake_();
+}
+
 std::optional<std::string> SettingsKeeper::objection_to(const protocol::HoldForSettings& asked) const {
   if (settings_.hold || settings_.version != asked.based_on)
     return "it has yet to hear how an earlier change ended";
@@ -120,6 +144,7 @@ void SettingsKeeper::ask() {
   const ShardId self = parts_.spec.id;
   ask_at_ = parts_.copy.monotonic() + between_questions(self);
   SettingsQuestion question{settings_.version, settings_.hold.has_value()};
+  question.level = tables_.level;
   if (ingress_.is_in_doubt()) question.doubt = {epoch_, ingress_.doubts()};
   const StopPlan& plan = parts_.copy.options.stop_plan;
   if (parts_.copy.decides_stops()) return on_question(parts_.copy.self, self, question);
@@ -140,6 +165,8 @@ void SettingsKeeper::on_question(WorkerAddress from, ShardId its_shard, const Se
 }
 
 void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
+  // Its peers still read what it writes at the old level, until one of a later release takes over.
+  if (own_build().levels.has(answer.level)) decided_level_ = std::max(decided_level_, answer.level);
   // An earlier leader on this worker had a version that was never committed, and was not sent its part.
   if (answer.asked_with > settings_.version) return;
   std::ranges::move(fields_of(parts_.spec.types, answer.fields), std::back_inserter(incoming_fields_));
@@ -228,6 +255,8 @@ void SettingsKeeper::take_fields() {
 }
 
 Duration SettingsKeeper::poll(Duration now) {
+  if (decided_level_ > tables_.level) [[unlikely]]
+    raise_level(decided_level_);
   if (!incoming_fields_.empty() || doubts_answered_ != 0) [[unlikely]]
     take_fields();
   const bool ends_hold = settings_.hold && settings_.hold->proposal < ended_before_;
@@ -272,6 +301,7 @@ bool SettingsKeeper::is_changing() const {
 
 void SettingsKeeper::describe(protocol::ShardStatus& status) const {
   status.settings = {settings_.version, parts_.tables.edition.version};
+  status.settings.level = tables_.level;
   if (settings_.hold) status.settings.held_from = settings_.hold->from;
 }
 

@@ -10,10 +10,10 @@
 namespace tw::shard {
 
 template <class Request>
-concept SettingsRequest =
-    boost::mp11::mp_contains<boost::mp11::mp_list<protocol::GetSettings, protocol::ProposeSettings,
-                                                  protocol::HoldForSettings, protocol::DecideSettings>,
-                             Request>::value;
+concept SettingsRequest = boost::mp11::mp_contains<
+    boost::mp11::mp_list<protocol::GetSettings, protocol::ProposeSettings, protocol::HoldForSettings,
+                         protocol::DecideSettings, protocol::RaiseLevel>,
+    Request>::value;
 
 class SettingsKeeper {
  public:
@@ -25,6 +25,7 @@ class SettingsKeeper {
   void serve(ClientId client, const protocol::ProposeSettings& asked);
   void serve(ClientId client, const protocol::HoldForSettings& asked);
   void serve(ClientId client, const protocol::DecideSettings& asked);
+  void serve(ClientId client, const protocol::RaiseLevel& asked);
 
   /// These two throw DecodeError.
   void on_question(WorkerAddress from, ShardId its_shard, const SettingsQuestion& question);
@@ -59,6 +60,7 @@ class SettingsKeeper {
   [[nodiscard]] std::vector<history::Rebind> rebinds_for(const history::NewSettings& settings) const;
   /// Logs the fields that its types have gained, before any step or message can have them.
   void take_fields();
+  void raise_level(std::uint32_t level);
   /// Returns false, having logged nothing, if a module is not at hand.
   bool take(history::NewSettings& settings);
   [[nodiscard]] bool needs_answer() const {
@@ -83,6 +85,8 @@ class SettingsKeeper {
   std::vector<TypeFacts> incoming_fields_;
   std::uint64_t doubts_answered_ = 0;  // They are settled once those fields are logged.
   history::Proposal ended_before_;     // As in the answers so far, whose versions are logged or incoming.
+  /// A release cannot run below its lowest, so a log that a stop has left there is raised at once.
+  std::uint32_t decided_level_ = own_build().levels.lowest;
   Duration look_for_code_at_ = Duration::min();
   Duration ask_at_ = Duration::min();
   std::uint64_t wanted_ = 0;  // An `apply` has said that this version is decided.
