@@ -142,7 +142,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The outside check of releases](outside-check-of-releases.md) | Can a release, a mend or an upgrade give a wrong bill? |
 | [The outside check of ticks](outside-check-of-ticks.md) | Does a roamer keep its promises on a bad radio, while nodes fail? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
-| [A shorter manual](shorter-manual.md) | What belongs on a user's page, and how are the runbooks tested? |
+| [A shorter manual](shorter-manual.md) | What belongs on a user's page, why did it grow back, and how are the runbooks tested? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Cold memory](cold-memory.md) | Why does a worker's tick cost ten times its roofline, and what did each remedy gain? |
