@@ -20,20 +20,20 @@ An upgrade from 0.2.0, going back to it from copied folders, and replacing a dis
 
 ## The second cut
 
-Three rounds of fixes later, at 410dc3ca6, the users' pages were back at 46,100 words by `wc -w`, which also counts code and a table's bars. The first cut had moved sentences and left the habit: each fix still added its case to its feature's page. One reader could not tell from apply.md which code would bill a customer.
+At 410dc3ca6 the users' pages were back at 46,100 words by `wc -w`, which also counts code and a table's bars. The first cut had moved sentences and left the habit: each fix still added its case to its feature's page. An earlier review had found that apply.md left in doubt which code would bill a customer.
 
 This time each page was written again from nothing, starting with its rule and an example. A fact came back only if it changes what a user types or decides.
 
 | Where the rest went | Examples |
 |---|---|
-| Deleted, since the program says it | Tables of options, of refusals with their cures, of metrics, and of errors in the runbooks. Each was compared with `--help`, `/metrics` or the error. |
+| Deleted, since the program says it | Tables of options, of refusals with their cures, of metrics, and of errors in the runbooks. |
 | Deleted, since a header or docstring says it | Lists of calls and options of the clients. |
 | Said once | The runbooks and their reference pages, three runbooks for a vehicle, and three pages on history. |
 | Condensed in the internals, about 3,100 words | The watchdog's retries, a spool's translations, and the stages that cannot keep their code. |
 
 The pages on formats, development and trials on many machines moved there whole, since no user reads them.
 
-My wrong guess was that 25,000 words would be tight. The first draft had about 21,500, and had cut too deep: it lacked Python's types, the limits on microsteps, and two promises, about a second reboot among five copies and about a seat's booked messages.
+My wrong guess was that 25,000 words would be tight. The first draft had 22,800, and had cut too deep: it lacked Python's types, the limits on microsteps, and two promises, about a second reboot among five copies and about a seat's booked messages.
 A search for every code span and quantity of the old pages found lost names, but neither promise. Only reading the old and new pages side by side found those.
 
 Tables of keys with one sentence each read as telegrams. As lists, in which the key is the sentence's subject, they are both plainer and shorter.

@@ -96,8 +96,8 @@ TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   frozen << std::ifstream{fmt::format("{}/format-{}/layouts.txt", FORMATS, GetParam())}.rdbuf();
   const std::string written = fmt::format("{}/layouts-{}.txt", OUTPUT, GetParam());
   std::ofstream{written} << now;
-  EXPECT_EQ(now, frozen.str()) << "See \"Changing the format\" in docs/formats.md. The layouts are now as in "
-                               << written;
+  EXPECT_EQ(now, frozen.str())
+      << "See \"Changing the format\" in docs/internals/formats.md. The layouts are now as in " << written;
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files of a data folder. docs/formats.md describes them.
+// The files of a data folder. docs/internals/formats.md describes them.
 
 #include <filesystem>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The layout of a segment file: a sealed SegmentHeader, then one record for each of a run of entries.
-// docs/formats.md has the bytes.
+// docs/internals/formats.md has the bytes.
 //
 // A segment number is used once in a log's life, and seeds the segment's checksums. So what a recycled file
 // held before is never valid under its new name.

@@ -1,6 +1,6 @@
 #pragma once
 
-// The packets that two couriers exchange. docs/formats.md has the layout.
+// The packets that two couriers exchange. docs/internals/formats.md has the layout.
 
 #include <boost/container/static_vector.hpp>
 #include <optional>

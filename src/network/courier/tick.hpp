@@ -1,6 +1,6 @@
 #pragma once
 
-// The packets that the two ends of a line exchange. docs/formats.md has the layout.
+// The packets that the two ends of a line exchange. docs/internals/formats.md has the layout.
 
 #include "courier/packet.hpp"
 

@@ -2,7 +2,7 @@
 
 // A tunnel carries all of one client's calls to the shards of one node. TCP and TLS set it up and give it a
 // secret. A Courier then carries the frames, in datagrams where those get through. A call with a steady beat
-// has a Line of its own instead. docs/formats.md has the layout.
+// has a Line of its own instead. docs/internals/formats.md has the layout.
 
 #include "courier/courier.hpp"
 #include "courier/line.hpp"

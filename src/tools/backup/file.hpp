@@ -1,6 +1,6 @@
 #pragma once
 
-// A backup's file. docs/formats.md describes it. Calls throw Error, which names the file.
+// A backup's file. docs/internals/formats.md describes it. Calls throw Error, which names the file.
 
 #include <fstream>
 

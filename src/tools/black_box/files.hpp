@@ -1,6 +1,6 @@
 #pragma once
 
-// The files of one node's black box. docs/formats.md describes them. Calls throw std::runtime_error.
+// The files of one node's black box. See docs/internals/formats.md. Calls throw std::runtime_error.
 
 #include "black_box/block.hpp"
 #include "folder/data_folder.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files that go from host to host during a change. docs/formats.md describes them.
+// The files that go from host to host during a change. docs/internals/formats.md describes them.
 
 #include "change/carry_records.hpp"
 #include "change/room.hpp"

@@ -10,7 +10,7 @@
 namespace tw::operate {
 
 struct Cause {
-  std::string kind;  // docs/json.md lists them.
+  std::string kind;  // docs/internals/audits.md lists them.
   std::string text;
   std::string advice;
   std::string node;  // The one to look at, if there is one.
