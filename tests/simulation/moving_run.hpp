@@ -5,6 +5,7 @@
 #include "simulation/operator.hpp"
 #include "simulation/releaser.hpp"
 #include "simulation/stop_patience.hpp"
+#include "simulation/upgrader.hpp"
 #include "simulation/wiretap.hpp"
 
 namespace tw::simulation {
@@ -14,7 +15,8 @@ using namespace std::chrono_literals;
 /// One seed's run in which copies move from node to node.
 class MovingRun {
  public:
-  MovingRun(std::uint64_t seed, Detail detail) : detail_(detail), world_(seed, detail.story) {
+  MovingRun(std::uint64_t seed, Detail detail)
+      : detail_(detail), world_(seed, detail.story), upgrader_(world_, seed) {
     if (seed % 3 == 0) world_.cluster.use_packets();
     if (detail.story) fmt::print("{}", describe(world_.scenario));
     world_.cluster.options.snapshot_interval = world_.scenario.snapshot_interval;
@@ -41,6 +43,7 @@ class MovingRun {
     if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
     wiretap_.check(histories);
+    upgrader_.check(histories);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     world_.count("simulated milliseconds", world_.now() / 1ms);
     return std::move(world_.outcome);
@@ -210,6 +213,7 @@ class MovingRun {
 
   Detail detail_;
   World world_;
+  Upgrader upgrader_;
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);

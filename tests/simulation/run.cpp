@@ -12,6 +12,7 @@
 #include "simulation/room_check.hpp"
 #include "simulation/stop_check.hpp"
 #include "simulation/stop_patience.hpp"
+#include "simulation/upgrader.hpp"
 #include "simulation/wiretap.hpp"
 
 namespace tw::simulation {
@@ -22,7 +23,7 @@ using namespace std::chrono_literals;
 class Run {
  public:
   Run(std::uint64_t seed, Detail detail, Disks disks, Applies applies)
-      : detail_(detail), world_(seed, detail.story) {
+      : detail_(detail), world_(seed, detail.story), upgrader_(world_, seed) {
     chronicle_.syncs_lie = disks == Disks::lying;
     world_.tampers = applies == Applies::tampered;
     // The other seeds lose and reorder whole frames, which asks more of the protocols above.
@@ -144,6 +145,8 @@ class Run {
       return tend(world_), clients_satisfied();
     };
     if (!await("not every client was served", served)) return false;
+    if (!await("not every shard had the level", [&] { return tend(world_), upgrader_.has_spread(); }))
+      return false;
 
     stopping_ = true;
     world_.cluster.attend_stops();
@@ -165,6 +168,7 @@ class Run {
     check_histories(world_, histories, stopped);
     check_stops(world_, histories, stopped);
     wiretap_.check(histories);
+    upgrader_.check(histories);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     if (stopped) check_room(world_, faults_);
     for (const ShardSpec& shard : world_.shards()) {
@@ -182,6 +186,7 @@ class Run {
 
   Detail detail_;
   World world_;
+  Upgrader upgrader_;
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};
   Faults faults_{world_};

@@ -239,6 +239,14 @@ void Operator::move_devices(const protocol::NodeEntry& node, std::vector<TypeCod
       protocol::MoveDevices{std::move(modules)});
 }
 
+protocol::Installed Operator::installed_on(const protocol::NodeEntry& node) {
+  const auto credentials = hub_->run([&] { return hub_->topology().credentials; });
+  const Duration patience =
+      later_by(hub_->options().timeout, std::chrono::seconds{10});  // It runs that program.
+  return NodeCall{{node.host, node.port}, credentials, patience}.ask<protocol::Installed>(
+      protocol::GetInstalled{});
+}
+
 std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                          Duration patience) {
   const std::vector<protocol::ShardEntry> shards = hub_->run([&] { return hub_->topology().shards; });

@@ -35,11 +35,14 @@ class Operator {
   /// Asks just those nodes. `brief` spares their leaders a pass over the federates.
   void update(Survey& survey, const std::vector<NodeId>& nodes, bool brief);
 
-  /// Sends a Drain or a Restart. Throws Unavailable if the node does not confirm it.
+  /// Sends a Drain, a Restart or a Promise. Throws Unavailable if the node does not confirm it.
   void tell(NodeId node, const protocol::Question& order);
 
   /// See protocol::MoveDevices. Throws ClientError.
   void move_devices(const protocol::NodeEntry& node, std::vector<TypeCode> modules);
+
+  /// Throws ClientError.
+  protocol::Installed installed_on(const protocol::NodeEntry& node);
 
   /// The name must be that of exactly one federate.
   protocol::FederateEntry locate(const std::string& name);

@@ -43,6 +43,24 @@ std::pair<std::uint64_t, std::vector<ShardId>> Survey::settings() const {
   return {latest, behind};
 }
 
+std::optional<std::uint32_t> Survey::level() const {
+  std::optional<std::uint32_t> highest;
+  for (const ShardState& shard : shards) {
+    if (const CopyState* leader = shard.leader())
+      highest = std::max(highest.value_or(0), leader->status->settings.level);
+  }
+  return highest;
+}
+
+bool Survey::may_rise() const {
+  std::uint32_t highest = 0;
+  for (const NodeState& node : nodes) highest = std::max(highest, node.build.levels.highest);
+  return std::ranges::any_of(shards, [highest](const ShardState& shard) {
+    const CopyState* leader = shard.leader();
+    return leader != nullptr && leader->status->settings.level < highest;
+  });
+}
+
 bool Survey::copies_current() const {
   return std::ranges::all_of(shards, &ShardState::copies_current) &&
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure && !node.is_gone; });
@@ -91,6 +109,7 @@ void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers) {
     std::vector<protocol::CopyStatus>& copies = told[id];
     if (auto* status = std::get_if<protocol::NodeStatus>(&answer)) {
       node = {node.entry, std::nullopt, status->drained, status->process, status->uptime};
+      node.build = status->build;
       copies = std::move(status->copies);
     } else {
       node.failure = std::get<std::string>(answer);

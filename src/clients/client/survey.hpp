@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/levels.hpp"
 #include "client/address.hpp"
 #include "protocol/client_messages.hpp"
 
@@ -49,7 +50,8 @@ struct NodeState {
   std::uint64_t process = 0;
   Duration uptime{};
   bool is_gone =
-      false;  // It is retired, and has no copy left. It stays only so that the others keep their numbers.
+      false;      // It is retired, and has no copy left. It stays only so that the others keep their numbers.
+  Build build{};  // As in its NodeStatus.
 
   [[nodiscard]] std::string address() const { return Address{entry.host, entry.port}.text(); }
 };
@@ -62,6 +64,10 @@ struct Survey {
 
   /// The latest version of the settings that any leader knows of, and the led shards that lack it.
   [[nodiscard]] std::pair<std::uint64_t, std::vector<ShardId>> settings() const;
+  /// The highest that any leader has logged. None if no shard is led.
+  [[nodiscard]] std::optional<std::uint32_t> level() const;
+  /// Some node could run at a higher level than some led shard has.
+  [[nodiscard]] bool may_rise() const;
   /// Every node is up, and that holds for every shard. It says nothing of the work that they owe.
   [[nodiscard]] bool copies_current() const;
 };

@@ -25,4 +25,3 @@ add_executable(tagwarden main.cpp)
 add_executable(Tagwarden::tagwarden ALIAS tagwarden)
 target_link_libraries(tagwarden PRIVATE tw_cli)
 target_link_options(tw_cli INTERFACE LINKER:--wrap=socket,--wrap=accept)  # See descriptors.cpp.
-target_compile_definitions(tagwarden PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")

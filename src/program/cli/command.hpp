@@ -21,6 +21,7 @@ void add_why(CLI::App& app);
 void add_drain(CLI::App& app);
 void add_recover(CLI::App& app);
 void add_restart(CLI::App& app);
+void add_upgrade(CLI::App& app);
 void add_release(CLI::App& app);
 void add_mend(CLI::App& app);
 void add_fleet(CLI::App& app);

@@ -5,6 +5,7 @@
 #include "cli/descriptors.hpp"
 #include "cli/output.hpp"
 #include "node/fail_safe_process.hpp"
+#include "node/installed.hpp"
 #include "os/cut_files.hpp"
 #include "os/stacks.hpp"
 
@@ -14,7 +15,9 @@ int main(int argc, char** argv) {
   tw::os::guard_thread_stacks();
   CLI::App app{"Runs federations of deterministic programs in logical order, with bounded waits and a log.",
                "tagwarden"};
-  app.set_version_flag("--version", TAGWARDEN_VERSION);
+  app.set_version_flag("--version", tw::own_build().version);
+  app.add_flag_callback("--levels", [] { throw CLI::CallForVersion(tw::node::describe_own_build(), 0); })
+      ->group("");
   // Requiring one would hide the word that was mistyped.
   app.require_subcommand(0, 1);
   tw::cli::add_new(app);
@@ -30,6 +33,7 @@ int main(int argc, char** argv) {
   tw::cli::add_drain(app);
   tw::cli::add_recover(app);
   tw::cli::add_restart(app);
+  tw::cli::add_upgrade(app);
   tw::cli::add_release(app);
   tw::cli::add_mend(app);
   tw::cli::add_fleet(app);

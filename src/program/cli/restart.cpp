@@ -1,7 +1,7 @@
-#include "cli/connect.hpp"
+#include "cli/restart.hpp"
+
 #include "health/harm.hpp"
 #include "health/modules.hpp"
-#include "operate/rolling_restart.hpp"
 #include "operate/text.hpp"
 
 namespace tw::cli {
@@ -10,9 +10,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 struct RestartCommandOptions {
-  ConnectOptions connect;
-  operate::RestartOptions restart{.progress = remark};
-  std::string unit;
+  RollingCommand rolling;
   std::vector<std::string> program;
   bool json = false;
 };
@@ -28,62 +26,71 @@ Json to_json(const operate::RestartResult& result) {
           {"harmed", result.harmed}};
 }
 
-void print(const operate::RestartResult& result) {
+void restart(RestartCommandOptions& options) {
+  if (!options.program.empty()) options.rolling.restart.restarter = operate::by_command(options.program);
+  client::Operator federation = options.rolling.connect.as_operator();
+  const operate::RestartResult result = options.rolling.run(federation);
+  options.json ? fmt::print("{}\n", json_line(to_json(result)))
+               : print_restarts(result, "To take devices back, apply the earlier file and restart again.");
+  exit_by(result);
+}
+
+}  // namespace
+
+void RollingCommand::add_to(CLI::App& command) {
+  command.add_option("--node", restart.nodes, "Only this one. May be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  command.add_option("--systemd", unit, "Restart this unit, through ssh on other hosts")->type_name("UNIT");
+  command.add_flag("--allow-outage", restart.allow_outage,
+                   "Go on although pinned shards, or those with under three copies, will pause");
+  add_duration(command, "--wait", restart.limit, "How long a node may take to become safe, or to return");
+  add_duration(command, "--trial", restart.trial,
+               "How long the others must keep up before a node leaves, and all be well at the end");
+  connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
+}
+
+operate::RestartResult RollingCommand::run(client::Operator& federation) const {
+  operate::RestartOptions options = restart;
+  if (!unit.empty()) options.restarter = operate::by_systemd(unit);
+  const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
+  const client::Survey before = federation.survey();
+  options.confirmed = health::confirmed_modules(before);
+  const health::Verdict verdict = health::judge_before_restart(before, names);
+  options.find_harm = [&](const client::Survey& survey) {
+    operate::Objections harm = health::harm_since(health::with_earlier_waits(verdict, before, survey),
+                                                  health::judge(survey, names), survey.shards);
+    health::add_failing_sinks(before, verdict, survey, names, harm);
+    return harm;
+  };
+  return operate::rolling_restart(federation, options);
+}
+
+void print_restarts(const operate::RestartResult& result, std::string_view way_back) {
   fmt::print("restarted {}", operate::count_of(result.restarted.size(), "node"));
   if (result.stopped_at.empty()) return fmt::print("\n");
   fmt::print(", and stopped at {}:\n", result.stopped_at);
   print_reasons(result.obstacles);
   if (result.needs_outage)
     fmt::print("Such a shard stands still while the node is away. --allow-outage accepts that.\n");
-  if (result.harmed)
-    fmt::print(
-        "`tagwarden status` says more. To take devices back, apply the earlier file and restart again.\n");
+  if (result.harmed) fmt::print("`tagwarden status` says more. {}\n", way_back);
   if (result.left_drained)
     fmt::print("Once it is well, run `tagwarden drain {} --undo`.\n", result.stopped_at);
 }
 
-void restart(RestartCommandOptions& options) {
-  if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
-  if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
-  client::Operator federation = options.connect.as_operator();
-  const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
-  const client::Survey before = federation.survey();
-  options.restart.confirmed = health::confirmed_modules(before);
-  const health::Verdict verdict = health::judge_before_restart(before, names);
-  options.restart.find_harm = [&](const client::Survey& survey) {
-    operate::Objections harm = health::harm_since(health::with_earlier_waits(verdict, before, survey),
-                                                  health::judge(survey, names), survey.shards);
-    health::add_failing_sinks(before, verdict, survey, names, harm);
-    return harm;
-  };
-  const operate::RestartResult result = operate::rolling_restart(federation, options.restart);
-  options.json ? fmt::print("{}\n", json_line(to_json(result))) : print(result);
+void exit_by(const operate::RestartResult& result) {
   if (!result.stopped_at.empty()) throw CLI::RuntimeError(result.command_failed ? 1 : exit_unavailable);
 }
-
-}  // namespace
 
 void add_restart(CLI::App& app) {
   const auto options = std::make_shared<RestartCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("restart", "Restart the nodes one at a time, while the federation runs");
-  command.add_option("--node", options->restart.nodes, "Only this one. May be repeated")
-      ->type_name("NAME")
-      ->allow_extra_args(false);
-  CLI::Option* systemd =
-      command.add_option("--systemd", options->unit, "Restart this unit, through ssh on other hosts")
-          ->type_name("UNIT");
+  options->rolling.add_to(command);
   command
       .add_option("program", options->program, "After --, a program that restarts a node, and its arguments")
-      ->excludes(systemd);
-  command.add_flag("--allow-outage", options->restart.allow_outage,
-                   "Go on although pinned shards, or those with under three copies, will pause");
-  add_duration(command, "--wait", options->restart.limit,
-               "How long a node may take to become safe, or to return");
-  add_duration(command, "--trial", options->restart.trial,
-               "How long the others must keep up before a node leaves, and all be well at the end");
+      ->excludes("--systemd");
   command.add_flag("--json", options->json, "Print the result as JSON");
-  options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
       R"(Each node is drained, restarted, and given its shards back before the next is touched. By default a node
 replaces its own process, which works under `up` too. Its drivers, and its sinks with a command_period, move to

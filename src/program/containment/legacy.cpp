@@ -69,6 +69,7 @@ void stop_interval_timers() {
 
 }  // namespace
 
+/// An upgrade hands these to the next release, and going back to the last. So their layout must stay.
 struct Legacy::Record {
   Kind kind{};
   std::uint32_t subject = 0;  // A federate or a shard.
@@ -82,7 +83,9 @@ Legacy::Legacy(std::optional<int> status_fd)
     : file_(::memfd_create("tagwarden-legacy", MFD_CLOEXEC)),
       start_file_(::memfd_create("tagwarden-start", MFD_CLOEXEC)),
       first_folder_(::open(".", O_PATH | O_CLOEXEC)),
-      status_fd_(status_fd) {
+      status_fd_(status_fd),
+      next_program_(os::own_program) {
+  os::installed_program();  // Before an installer can rename the file.
   if (!file_ || !start_file_ || ::fcntl(file_.get(), F_SETFL, O_APPEND) != 0)
     throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
   if (const char* number = std::getenv(start_variable)) {
@@ -246,6 +249,8 @@ bool Legacy::note_code(CodeId code) {
 
 void Legacy::note_request() { append({Kind::requested}); }
 
+void Legacy::switch_to_installed() { next_program_ = os::installed_program().c_str(); }
+
 void Legacy::restart() {
   if (LastDuty* const duty = last_duty_) duty->discharge();
   if (!forbidden_) {
@@ -258,7 +263,7 @@ void Legacy::restart() {
     os::set_priority(os::Priority::normal);
     stop_interval_timers();
     hand_down_dismissal();
-    ::execve(os::own_program, argv_.data(), envp_.data());
+    ::execve(next_program_, argv_.data(), envp_.data());
   }
   std::_Exit(1);
 }

@@ -85,6 +85,8 @@ class Legacy {
   bool note_code(CodeId code);
   /// An operator has asked for the next restart, and so wants the files as they are now.
   void note_request();
+  /// The next process runs the program that is installed, which may be of another release.
+  void switch_to_installed();
 
   /// Replaces the process with a fresh one that has the same id, arguments and working folder.
   [[noreturn]] void restart();
@@ -108,6 +110,7 @@ class Legacy {
   bool has_started_ = false;
   std::atomic<bool> tainted_ = false;
   std::atomic<bool> forbidden_ = false;
+  std::atomic<const char*> next_program_;
   std::atomic<LastDuty*> last_duty_ = nullptr;
   std::vector<std::string> arguments_;
   std::vector<std::string> environment_;

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "node/meter.hpp"
+#include "os/own_process.hpp"
 #include "os/system_clock.hpp"
 #include "storage/descriptor.hpp"
 
@@ -41,7 +42,9 @@ pid_t spawn_self(std::vector<std::string> arguments, int descriptor, int its_num
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   pid_t pid = 0;
-  const int failure = ::posix_spawn(&pid, "/proc/self/exe", &files, &attributes, argv.data(), environ);
+  // As a service manager would, since the nodes may have been upgraded.
+  const int failure =
+      ::posix_spawn(&pid, os::installed_program().c_str(), &files, &attributes, argv.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&files);
   if (failure != 0) throw Error("cannot start `tagwarden {}`: {}", arguments.at(1), std::strerror(failure));

@@ -15,7 +15,7 @@ constexpr Duration longest_patience = std::chrono::seconds{5};
 }  // namespace
 
 Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-                   const Holdings& holdings, const BlackBox& black_box, std::function<void()> restart)
+                   const Holdings& holdings, const BlackBox& black_box, Restart restart)
     : folder_(folder),
       workers_(workers),
       holdings_(holdings),
@@ -45,14 +45,23 @@ std::optional<protocol::NodeStatus> Controls::answer(const protocol::Question& q
     }
     return without_copies();
   }
+  if (const auto* promise = std::get_if<protocol::Promise>(&question)) {
+    const bool is_news = promise->level > allowed_levels().lowest;
+    folder_.promise(promise->level);
+    if (is_news) spdlog::info("it will never again run below level {}", promise->level);
+    return without_copies();
+  }
   const auto* restart = std::get_if<protocol::Restart>(&question);
   if (restart == nullptr) return std::nullopt;
-  if (restart->process == process_) restart_();
+  if (restart->process == process_) restart_(*restart);
   return without_copies();
 }
 
 protocol::NodeStatus Controls::without_copies() const {
-  return {.process = process_, .uptime = std::chrono::steady_clock::now() - started_, .drained = drained_};
+  return {.process = process_,
+          .uptime = std::chrono::steady_clock::now() - started_,
+          .drained = drained_,
+          .build = {own_build().version, allowed_levels()}};
 }
 
 protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {

@@ -17,9 +17,11 @@ class WorkerThread;
 /// for the workers and the disk.
 class Controls {
  public:
+  using Restart = std::function<void(const protocol::Restart&)>;
+
   /// `workers` is complete before the first call, and does not change afterwards.
   Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-           const Holdings& holdings, const BlackBox& black_box, std::function<void()> restart);
+           const Holdings& holdings, const BlackBox& black_box, Restart restart);
 
   /// Nothing if the question is for the directory. Throws Error.
   std::optional<protocol::NodeStatus> answer(const protocol::Question& question);
@@ -33,7 +35,7 @@ class Controls {
   std::map<std::uint32_t, WorkerThread>& workers_;
   const Holdings& holdings_;
   const BlackBox& black_box_;
-  std::function<void()> restart_;
+  Restart restart_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::uint64_t process_;
   std::atomic<bool> drained_;

@@ -5,6 +5,7 @@
 #include "folder/modules.hpp"
 #include "net/listener.hpp"
 #include "node/create.hpp"
+#include "node/installed.hpp"
 
 namespace tw::node {
 namespace {
@@ -111,6 +112,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
     if (const auto* asked = std::get_if<protocol::GetNodeChanges>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{gossip_.changes_since(asked->digest)}));
+    if (std::holds_alternative<protocol::GetInstalled>(question))
+      return clients_.send(client, to_bytes(protocol::Answer{examine_installed()}));
     if (const auto* told = std::get_if<protocol::NodeGossip>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{gossip_.answer(*told)}));
     if (const auto* asked = std::get_if<protocol::AskBlackBox>(&question))

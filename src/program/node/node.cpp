@@ -128,8 +128,9 @@ class Node final : Overseer {
   net::Edge edge_{setup_.station, edge_threads(),
                   options_.realtime&& setup_.is_to_hold(&ShardSpec::realtime)};
   std::map<std::uint32_t, WorkerThread> workers_;
-  Controls controls_{setup_.folder, workers_, holdings_, black_box_, [this] {
+  Controls controls_{setup_.folder, workers_, holdings_, black_box_, [this](const protocol::Restart& asked) {
                        containment_.legacy().note_request();
+                       if (asked.installed) containment_.legacy().switch_to_installed();
                        loop_.post([this] { restart("as an operator asks"); });
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};

@@ -29,6 +29,7 @@ class StatusJson {
                 {"healthy", verdict_.healthy()},
                 {"copies_current", survey_.copies_current()},
                 {"settings_version", survey_.settings().first},
+                {"level", survey_.level() ? Json(*survey_.level()) : Json()},
                 {"troubles", troubles_json(verdict_, survey_)},
                 {"budgets", Json::array()},
                 {"classes", Json::array()},
@@ -73,6 +74,7 @@ class StatusJson {
 
   [[nodiscard]] Json node_json(NodeId node) const {
     const std::optional<std::string>& failure = survey_.nodes[node].failure;
+    const Build& build = survey_.nodes[node].build;
     return {{"name", name_of(node)},
             {"address", survey_.nodes[node].address()},
             {"up", !failure},
@@ -80,6 +82,8 @@ class StatusJson {
             {"drained", survey_.nodes[node].drained},
             {"retired", survey_.nodes[node].entry.retired},
             {"uptime_ns", failure ? Json() : Json(survey_.nodes[node].uptime.count())},
+            {"version", failure ? Json() : Json(build.version)},
+            {"levels", failure ? Json() : Json{build.levels.lowest, build.levels.highest}},
             {"safe_to_restart", !risks_[node]},
             {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},
             {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};

@@ -57,6 +57,13 @@ std::string settings_text(const client::Survey& survey) {
                      count_of(behind.size(), "shard"));
 }
 
+std::string level_text(const client::Survey& survey) {
+  const std::optional<std::uint32_t> level = survey.level();
+  if (!level) return {};
+  return fmt::format("level {} is in force{}\n", *level,
+                     survey.may_rise() ? ", and an upgrade has yet to be finished" : "");
+}
+
 /// Rounded down, so that 100% means no miss.
 std::string share_text(std::uint64_t part, std::uint64_t all) {
   if (all == 0) return "-";
@@ -149,10 +156,11 @@ class Report {
                verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
                count_of(std::ranges::count(survey_.nodes, false, &client::NodeState::is_gone), "node"),
                leaders_, count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
-           settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           informed_text(verdict_, most / 2) + slow_hops_text(survey_) + nodes_.text(most) +
-           shards_.text(most) + modules_text(survey_, federate_name, most / 2) + takeovers_.text(most / 2) +
-           moves_.text(most) + pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
+           level_text(survey_) + settings_text(survey_) + troubles_text(verdict_, most) +
+           budgets_text(verdict_, most) + informed_text(verdict_, most / 2) + slow_hops_text(survey_) +
+           nodes_.text(most) + shards_.text(most) + modules_text(survey_, federate_name, most / 2) +
+           takeovers_.text(most / 2) + moves_.text(most) + pools_.text(most) + waits_.text(most / 2) +
+           signed_off_text(most / 2);
   }
 
  private:
@@ -170,10 +178,10 @@ class Report {
     weight += (risk ? 1h : 0h) + (node.drained ? 2h : 0h) + (node.failure ? 4h : 0h);
     std::string up = node.drained ? "drained" : "up";
     if (node.entry.retired) up = "retiring";
-    nodes_.add(
-        {name_of(id), node.address(), node.failure ? "DOWN" : up, node.failure ? "-" : rough(node.uptime),
-         std::to_string(led_[id]), offset, risk ? "no: " + *risk : "yes"},
-        weight);
+    nodes_.add({name_of(id), node.address(), node.failure ? "DOWN" : up,
+                node.failure ? "-" : rough(node.uptime), node.failure ? "-" : node.build.version,
+                std::to_string(led_[id]), offset, risk ? "no: " + *risk : "yes"},
+               weight);
   }
 
   void add_shard(ShardId id) {
@@ -246,7 +254,7 @@ class Report {
   std::size_t federates_ = 0;
   std::size_t ports_signed_off_ = 0;
   std::vector<protocol::NamedTenure> signed_off_;
-  Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
+  Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "VERSION", "LEADS", "CLOCK", "SAFE TO RESTART"}};
   Table shards_{{"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "HEIR",
                  "BACKLOG"}};
   Table takeovers_{{"LATEST TAKEOVERS"}};

@@ -21,7 +21,9 @@ class Neighbourhood {
 
   /// These throw Unavailable if the node does not confirm.
   void set_drained(bool drained) { federation_.tell(node_, protocol::Drain{drained}); }
-  void restart(std::uint64_t process) { federation_.tell(node_, protocol::Restart{process}); }
+  void restart(std::uint64_t process, bool installed = false) {
+    federation_.tell(node_, protocol::Restart{process, installed});
+  }
 
   /// Why stopping it would halt a shard, however long one waits. It needs no look.
   [[nodiscard]] std::vector<std::string> outages() const;

@@ -111,7 +111,7 @@ class Turn {
   bool restart(const client::NodeState& before) {
     if (!options_.restarter) {
       try {
-        around_.restart(before.process);
+        around_.restart(before.process, options_.installed);
       } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): it may leave before its answer does.
       }
       return true;

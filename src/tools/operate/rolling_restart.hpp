@@ -11,6 +11,7 @@ using Restarter = std::function<void(const protocol::NodeEntry&)>;
 struct RestartOptions {
   std::vector<std::string> nodes;            // Empty: all.
   Restarter restarter;                       // Empty: each node is asked to replace its own process.
+  bool installed = false;                    // With that of the program that is installed now.
   bool allow_outage = false;                 // Of pinned shards, and those with fewer than three copies.
   Duration limit = std::chrono::minutes{2};  // For each wait.
   Duration trial =

@@ -1,6 +1,6 @@
 #include "shard/recover/replayer.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "storage/sim/sim_shelf.hpp"
 
@@ -21,6 +21,26 @@ TEST(CheckingReplayer, LearnsEarlierGapsThoughALaterOneComesBeforeItsFirstCheckp
   batch.note(checkpoint);
   replayer.feed({.index = 100, .payload = std::make_shared<const Bytes>(batch.seal({}))});
   EXPECT_EQ(to_bytes(replayer.state().gaps), to_bytes(checkpoint.gaps));
+}
+
+TEST(Replayer, GoesNoFurtherThanALevelOrACheckpointOfALaterRelease) {
+  const ShardSpec spec;
+  const abi::Catalog catalog;
+  storage::SimShelf shelf;
+  const auto expect_halt = [&](const auto& note) {
+    Replayer replayer{spec, catalog, shelf, Round{}, {}, nullptr};
+    history::Writer batch;
+    batch.note(note);
+    batch.note(history::Held{true});
+    const storage::Entry entry{.index = 1, .payload = std::make_shared<const Bytes>(batch.seal({}))};
+    EXPECT_THAT(
+        [&] { replayer.feed(entry); },
+        testing::ThrowsMessage<DecodeError>(testing::HasSubstr("is of level " + std::to_string(note.level))));
+    EXPECT_FALSE(replayer.tables().held.is_held);
+    EXPECT_EQ(replayer.next(), 1);
+  };
+  expect_halt(history::Level{format_version + 1});
+  expect_halt(history::Checkpoint{.level = format_version + 1});
 }
 
 }  // namespace
