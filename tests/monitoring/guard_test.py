@@ -65,6 +65,25 @@ class GuardTest(Rig):
             self.enterContext(socket.create_connection(("127.0.0.1", self.ports[0])))
         self.assertEqual(self.status("/metrics", self.bearer()), 200)
 
+    def test_anyone_may_ask_whether_a_node_is_alive_and_ready(self):
+        def ask(node, path):
+            response = get(self.ports[node], path)
+            return response.status, response.text
+
+        yes, no = (200, "yes\n"), (503, "no\n")
+        self.plan_nodes(4)
+        self.run_node(0)
+        eventually("a living node", lambda: ask(0, "/healthz") == yes)
+        self.assertEqual(ask(0, "/readyz"), no)
+        for node in range(1, 4):
+            self.run_node(node)
+        for node in range(4):
+            eventually("a ready node", lambda: ask(node, "/readyz") == yes)
+        for node in range(1, 4):
+            self.kill(node)
+        eventually("a node without its majority", lambda: ask(0, "/readyz") == no)
+        eventually("a living node", lambda: ask(0, "/healthz") == yes)
+
     def test_a_node_that_stood_still_for_seconds_still_serves_the_script_that_was_asked_for(self):
         self.plan_nodes(1)
         self.run_node(0)

@@ -43,7 +43,7 @@ void Monitor::serve(const Options& options) {
                                        .keys = identity_of(options).parent_path(),
                                        .node = self.name,
                                        .door = web::Door::of(self, process),
-                                       .open = web::page_file,
+                                       .open = std::bind_front(&Monitor::answer_anyone, this),
                                        .guarded = guarded,
                                        .warn = setup_.station.warn});
   spdlog::info("its page is at {0}/ and its metrics at {0}/metrics", server_->address());
@@ -68,6 +68,27 @@ protocol::Reading Monitor::read(const protocol::GetReading& asked) {
     if (cursor != asked.incidents.end()) reading.incidents.push_back(incidents_.read(*cursor));
   }
   return reading;
+}
+
+bool Monitor::is_ready() const {
+  const metrics::Figures now = figures();
+  return !controls_.without_copies().drained &&
+         std::ranges::all_of(holdings_.held(), [&](const ShardSpec* shard) {
+           const auto copy = now.copies.find(shard->id);
+           if (copy == now.copies.end()) return false;
+           const protocol::ShardStatus& status = copy->second;
+           return status.serving ||
+                  (status.role == "follower" && status.leader != none && status.detail.empty());
+         });
+}
+
+std::optional<web::Response> Monitor::answer_anyone(const web::Request& request) const {
+  const auto verdict = [](bool is_so) {
+    return is_so ? web::Response{.body = "yes\n"} : web::Response{web::Status::unavailable, "no\n"};
+  };
+  if (request.path == "/healthz") return verdict(figures().silence < metrics::Recorder::patience);
+  if (request.path == "/readyz") return verdict(is_ready());
+  return web::page_file(request);
 }
 
 web::Response Monitor::scrape() const {

@@ -28,6 +28,9 @@ class Monitor {
  private:
   [[nodiscard]] metrics::Figures figures() const;
   [[nodiscard]] web::Response scrape() const;
+  [[nodiscard]] bool is_ready() const;
+  /// What needs no token.
+  [[nodiscard]] std::optional<web::Response> answer_anyone(const web::Request& request) const;
 
   const Setup& setup_;
   const std::map<std::uint32_t, WorkerThread>& workers_;
