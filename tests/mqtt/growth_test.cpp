@@ -10,25 +10,39 @@ struct WeighedMove {
   std::optional<std::uint32_t> weight_kg;
 };
 
+constexpr std::string_view clerk = R"(
+[ingress.moves]
+[federate.clerk]
+type = "Clerk"
+[subscriber.books]
+from = "clerk.passed"
+[[connect]]
+from = "moves"
+to = "clerk"
+)";
+
 class BridgeGrowth : public Bridge {
  protected:
   void put_clerk(int version) const {
     fs::copy_file(fmt::format(VERSIONS "/clerk_{}.so", version), folder_ / "clerk.so",
                   fs::copy_options::overwrite_existing);
   }
+
+  void apply(Arguments more) {
+    more.insert(more.begin(), {"apply", "books.toml", "--trial=0s", "--timeout=90s"});
+    Program& applying = command(more);
+    ASSERT_EQ(applying.exit_code(), 0) << applying.out() << applying.err();
+  }
 };
 
 TEST_F(BridgeGrowth, AGainedFieldIsSavedThoughItFirstComesInAnOutage) {
   put_clerk(1);
   module_ = "clerk.so";
-  launch(1,
-         "ingress.moves = {}\nfederate.clerk.type = 'Clerk'\nconnect = [{ from = 'moves', to = 'clerk' }]\n"
-         "subscriber.books.from = 'clerk.passed'\n");
+  launch(1, clerk);
   start_broker();
   Program& bridge = start_bridge("[[in]]\ntopic = 'moves'\nport = 'moves'\nid = 'container'\n");
   put_clerk(2);
-  Program& applying = command({"apply", "books.toml", "--trial=0s", "--timeout=90s"});
-  ASSERT_EQ(applying.exit_code(), 0) << applying.err();
+  apply({});
 
   nodes_[0]->signal(SIGSTOP);
   Device device{port_, "none"};
@@ -41,6 +55,27 @@ TEST_F(BridgeGrowth, AGainedFieldIsSavedThoughItFirstComesInAnOutage) {
   const auto books = connect().subscribe<WeighedMove>({.durable = "books"});
   for (const std::uint32_t weight : {900U, 800U})
     EXPECT_EQ(books->next(long_enough).value().as<WeighedMove>().weight_kg, weight);
+}
+
+TEST_F(BridgeGrowth, EventsKeepAFieldThatWasGainedBeforeAChange) {
+  put_clerk(1);
+  module_ = "clerk.so";
+  launch(1, clerk);
+  start_broker();
+  Device books{port_, "events"};
+  Program& bridge = start_bridge("[[out]]\ndurable = 'books'\ntopic = 'events'\n");
+  bridge.signal(SIGSTOP);
+  put_clerk(2);
+  apply({});
+  const auto passed = connect().subscribe<WeighedMove>({.ports = {"clerk.passed"}});
+  const auto publisher = connect().publisher();
+  publisher->publish(publisher->port<WeighedMove>("moves"), {1, 900});
+  ASSERT_TRUE(passed->next(long_enough));
+  write("books.toml", fmt::format("module = 'clerk.so'\n{}[ingress.more]\n[federate.second]\ntype = 'Clerk'\n"
+                                  "[[connect]]\nfrom = 'more'\nto = 'second'\n", clerk));
+  apply({"--stop"});
+  bridge.signal(SIGCONT);
+  EXPECT_EQ(json::parse(books.listen(1).front().payload).value("weight_kg", 0), 900);
 }
 
 }  // namespace

@@ -385,12 +385,15 @@ class Outbound final : public Leg {
   bool has_begun() { return subscription_->has_begun(); }
 
   std::optional<Received> next(Duration wait) {
+    std::optional<Received> message = subscription_->next(wait);
+    if (const MessageGap gap = subscription_->take_gap())
+      shared_.say(fmt::format("up to {} events of {} were dropped, since it was too far behind", gap.messages, route_.durable));
+    return message;
+  }
+
+  void gather(Duration wait) {
     try {
-      std::optional<Received> message = subscription_->next(wait);
-      if (const MessageGap gap = subscription_->take_gap())
-        shared_.say(fmt::format("up to {} events of {} were dropped, since it was too far behind",
-                                gap.messages, route_.durable));
-      return message;
+      take_burst(wait);
     } catch (const Unavailable&) {
       throw;
     } catch (const ClientError& error) {
@@ -401,16 +404,14 @@ class Outbound final : public Leg {
         if (std::exchange(failed_from_, places) == places) throw;
         burst_.clear();  // None of it was acknowledged.
         subscribe();
-        shared_.say(fmt::format("{} goes on after its last acknowledged event", route_.durable));
-        return std::nullopt;
+        return shared_.say(fmt::format("{} goes on after its last acknowledged event", route_.durable));
       }
       shared_.say(fmt::format("{} goes on with the next command: {}", route_.port, error.what()));
       subscribe();
-      return std::nullopt;
     }
   }
 
-  void gather(Duration wait) {
+  void take_burst(Duration wait) {
     // It may have come from a leader whose clock was ahead.
     if (commands()) not_before_ = std::min(not_before_, latest_node_time(client_));
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
