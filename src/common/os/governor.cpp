@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration between_reviews = 200ms;
-/// A thread that has little to do starves nobody, and seldom looks how the others fare.
+/// A look at how the others fare costs a wake-up, so only a thread that may be starving them takes any.
 constexpr Duration work_between_looks = 2ms;
 
 /// A gap must be longer than the turns that run on into it, and too short to pass for a leader's silence.
@@ -30,7 +30,7 @@ constexpr Duration most_saved_rest = 5ms;
 Duration Governor::account(Duration working, Duration sleeping, Duration now) {
   sums_.sleeping += sleeping;
   worked_since_look_ += working;
-  if (worked_since_look_ >= work_between_looks) {
+  if (is_to_blame_ && worked_since_look_ >= work_between_looks) {
     worked_since_look_ = {};
     sums_.normal_waited = host_.normal_waited();
   }
@@ -48,11 +48,11 @@ void Governor::review(Duration now) {
   sums_.at = now;
   sums_.kept_waiting = host_.kept_waiting();
   // Only other real-time threads can keep it waiting. If they do not, normal threads wait for each other.
-  const bool is_to_blame = sums_.kept_waiting - at_review_.kept_waiting > elapsed / 8 ||
-                           sums_.sleeping - at_review_.sleeping < elapsed / 20;
+  is_to_blame_ = sums_.kept_waiting - at_review_.kept_waiting > elapsed / 8 ||
+                 sums_.sleeping - at_review_.sleeping < elapsed / 20;
   // A thread that only wakes is served long before those that have work to do.
   const Duration bearable_wait = elapsed / (is_host_full() ? 16 : 2);
-  const bool do_others_wait = is_to_blame && sums_.normal_waited - at_review_.normal_waited > bearable_wait;
+  const bool do_others_wait = is_to_blame_ && sums_.normal_waited - at_review_.normal_waited > bearable_wait;
   if (do_others_wait) sums_.idle = host_.idle_time();
   // If processors stand idle, they only wait for the next gap, which is wider than they need.
   const bool is_starving = do_others_wait && sums_.idle - at_review_.idle < elapsed / 32;

@@ -51,6 +51,7 @@ class Governor {
   Duration worked_since_look_{};
   Duration owed_rest_{};
   Duration gap_{};
+  bool is_to_blame_ = false;  // At the last review.
 };
 
 }  // namespace tw::os

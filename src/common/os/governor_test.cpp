@@ -23,7 +23,8 @@ constexpr Weather full_host{.working = 0.2, .kept_waiting = 0.7, .normal_waits =
 class Governing : public testing::Test {
  protected:
   Governor make() {
-    return Governor{{[this] { return normal_waited_; }, [this] { return kept_; }, [this] { return idle_; }}};
+    return Governor{
+        {[this] { return ++looks_, normal_waited_; }, [this] { return kept_; }, [this] { return idle_; }}};
   }
 
   /// Takes rounds of half a millisecond, and their rests. Returns the share of the time that it rested.
@@ -46,6 +47,7 @@ class Governing : public testing::Test {
     return std::chrono::duration<double>{rested} / span;
   }
 
+  int looks_ = 0;
   Duration now_ = 1h;
   Duration kept_ = 1min;
   Duration normal_waited_{};
@@ -58,6 +60,13 @@ TEST_F(Governing, AWorkerThatNeverSleepsRestsLittleWhileNormalThreadsRun) {
   EXPECT_LT(run(10s, {.normal_waits = 0.3}), 0.065);
   EXPECT_EQ(run(10s, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.3}), 0);
   EXPECT_FALSE(governor_.is_host_full());
+}
+
+TEST_F(Governing, OneThatSleepsOftenAndIsNotKeptWaitingWakesNobodyToSeeHowOthersFare) {
+  run(1s, calm);
+  looks_ = 0;
+  run(5s, {.working = 0.6, .kept_waiting = 0.05});
+  EXPECT_EQ(looks_, 0);
 }
 
 TEST_F(Governing, OneThatStarvesThemYieldsMoreAndMoreAndStopsWithinTwoSecondsOfTheCause) {
