@@ -116,6 +116,8 @@ class Hub : public Dense {
   // The rest is for the hub's thread.
 
   DirectoryLink& directory() { return *directory_; }
+  /// Null until a link has needed one.
+  Tunnels* tunnels() { return tunnels_ ? &*tunnels_ : nullptr; }
   /// A link that pings, and reports its troubles to the user.
   std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers,
                                       Carrier carrier = Carrier::courier);

@@ -19,7 +19,9 @@ class LeaderCall {
     hub.run([&] {
       link_ = std::make_unique<LeaderLink>(
           hub.io(), hub.topology(), shard,
-          LeaderLink::Options{.patience = std::min(hub.options().timeout, longest_patience), .pings = false},
+          LeaderLink::Options{.patience = std::min(hub.options().timeout, longest_patience),
+                              .pings = false,
+                              .borrowed = hub.tunnels()},
           LeaderLink::Handlers{.connected = connected, .reply = replied});
     });
   }

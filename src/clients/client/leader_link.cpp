@@ -278,12 +278,13 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   Copy& target = copies_[copy];
   if (as_spare) target.spare_number = dialled_;
   may_have_spare_ |= as_spare;
+  const bool borrows = options_.borrowed != nullptr && options_.borrowed->is_ready(target.node);
+  Tunnels* const tunnels = borrows ? options_.borrowed : options_.tunnels;
   (as_spare ? target.spare : target.connection) =
-      options_.tunnels != nullptr
-          ? options_.tunnels->call(
-                target.node, shard_,
-                {on_frame, on_closed, [this](unsigned depth) { return fetch_ahead(depth); }},
-                options_.carrier, target.is_guess)
+      tunnels != nullptr
+          ? tunnels->call(target.node, shard_,
+                          {on_frame, on_closed, [this](unsigned depth) { return fetch_ahead(depth); }},
+                          options_.carrier, target.is_guess)
           : std::make_unique<Connection>(io_, topology_.address_of(target.node),
                                          protocol::ShardPurpose{shard_}, topology_.credentials, &topology_,
                                          Call::Handlers{on_frame, on_closed});

@@ -60,6 +60,8 @@ class LeaderLink : public Dense {
     bool pings = true;
     Tunnels* tunnels =
         nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
+    /// For one without `tunnels`. A node that one of these has reached already needs no other handshake.
+    Tunnels* borrowed = nullptr;
     Carrier carrier = Carrier::courier;
     /// How long a call may go unanswered before another copy is called too. An owner of many links makes
     /// their answers late, and more calls would make them later.
