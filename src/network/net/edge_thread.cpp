@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr int edge_buffer_bytes = 8 << 20;
 /// So a flood of datagrams cannot keep the thread from writing.
 constexpr int most_reads_in_turn = 32;
+constexpr unsigned turns_of_busy_thread = 16;
 /// Past this, a holder's packets are dropped unread, and its clients send them again.
 constexpr std::size_t max_unhandled_bytes = std::size_t{32} << 20U;
 
@@ -68,13 +69,14 @@ EdgeThread::EdgeThread(const Station& station, std::size_t number, bool realtime
 EdgeThread::~EdgeThread() {
   begin_to_finish();
   join();
+  if (socket_ >= 0 && !awaited_socket_.is_open()) ::close(socket_);
 }
 
 void EdgeThread::listen_on(Udp::socket socket) {
-  const Udp protocol = socket.local_endpoint().protocol();
-  loop_.post([this, protocol, descriptor = socket.release()] {
-    socket_.assign(protocol, descriptor);
-    buffer_bytes_ = widen_buffers(socket_, edge_buffer_bytes);
+  const std::size_t buffer_bytes = widen_buffers(socket, edge_buffer_bytes);
+  loop_.post([this, buffer_bytes, descriptor = socket.release()] {
+    socket_ = descriptor;
+    buffer_bytes_ = buffer_bytes;
   });
 }
 
@@ -127,8 +129,12 @@ void EdgeThread::run(bool realtime) {
 }
 
 void EdgeThread::wait_for_work(Duration most) {
-  if (socket_.is_open() && !std::exchange(awaits_datagram_, true))
-    socket_.async_wait(Udp::socket::wait_read, [this](ErrorCode /*error*/) { awaits_datagram_ = false; });
+  if (socket_ >= 0 && !std::exchange(awaits_datagram_, true)) {
+    if (!awaited_socket_.is_open()) awaited_socket_.assign(socket_);
+    awaited_socket_.async_wait(asio::posix::descriptor_base::wait_read,
+                               [this](ErrorCode /*error*/) { awaits_datagram_ = false; });
+  }
+  unwaited_turns_ = 0;
   if (mailbox_.may_sleep(Mailbox::WakesFor::anything)) loop_.sleep(most);
 }
 
@@ -145,6 +151,7 @@ bool EdgeThread::has_delivered_all(Duration now) const {
 }
 
 SharedTurns::Outcome EdgeThread::turn() {
+  if (++unwaited_turns_ == turns_of_busy_thread && awaited_socket_.is_open()) awaited_socket_.release();
   loop_.receive();
   const Duration now = monotonic();
   const bool more = read_datagrams(now);
@@ -157,7 +164,7 @@ SharedTurns::Outcome EdgeThread::turn() {
   was_busy = was_busy || !stirred_.empty() || !stirred_lines_.empty();
   pump_lines(now);
   pump_clients(now);
-  writer_.send(socket_.native_handle());
+  writer_.send(socket_);
   loop_.flush();
   for_workers_.hand_over();
   return {was_busy && gathering_for(clients_.size()) > Duration{},
@@ -209,7 +216,7 @@ EdgeThread::Client* EdgeThread::addressee_of(ByteView datagram) const {
 }
 
 bool EdgeThread::read_datagrams(Duration now) {
-  if (!socket_.is_open()) return false;
+  if (socket_ < 0) return false;
   // Hundreds of other clients have been served since each one's last packet, so nothing of it is in the
   // cache.
   const DatagramReader::OnDatagram take_in = [this, now](std::span<std::uint8_t> datagram,
@@ -225,7 +232,7 @@ bool EdgeThread::read_datagrams(Duration now) {
       next->last_ticked->line->fetch_ahead();
     on_datagram(datagram, from, now);
   };
-  for (int reads = 0; reader_.read(socket_.native_handle(), take_in);) {
+  for (int reads = 0; reader_.read(socket_, take_in);) {
     if (++reads == most_reads_in_turn) return true;
   }
   return false;
@@ -562,7 +569,7 @@ void EdgeThread::pump(Call& call, Duration now) {
 void EdgeThread::address_datagram(const Client& client, std::size_t start) {
   if (!client.address) return writer_.bytes().resize(start);
   writer_.address(*client.address);
-  if (writer_.is_full()) writer_.send(socket_.native_handle());
+  if (writer_.is_full()) writer_.send(socket_);
 }
 
 void EdgeThread::disconnect(Client& client, const std::string& reason) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <thread>
 #include <unordered_map>
 
+#include "base/dense_memory.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/timetable.hpp"
 #include "net/connection.hpp"
@@ -24,7 +26,7 @@ using Destinations = std::function<std::optional<Destination>(ShardId)>;
 
 /// Each tunnel of one certificate's holder has this.
 struct HolderShare {
-  SharedCount unhandled = std::make_shared<std::atomic<std::size_t>>();
+  SharedCount unhandled = std::allocate_shared<std::atomic<std::size_t>>(DenseAllocator<char>{});
 };
 
 /// Serves some of a node's tunnels. In each turn it reads all their datagrams, hands each worker one batch,
@@ -49,7 +51,7 @@ class EdgeThread {
  private:
   struct Client;
 
-  struct Call {
+  struct Call : Dense {
     shard::ClientId id = 0;
     Client* client = nullptr;
     BatchTaker* desk = nullptr;
@@ -163,15 +165,21 @@ class EdgeThread {
   const Station& station_;
   std::uint64_t number_;
   EventLoop loop_;
-  Udp::socket socket_{loop_.io()};
+  int socket_ = -1;
+  /// The same, while the thread is idle. A socket that the loop watches costs its senders a lock for each
+  /// datagram.
+  asio::posix::stream_descriptor awaited_socket_{loop_.io()};
   std::size_t buffer_bytes_ = 0;
   bool awaits_datagram_ = false;
+  unsigned unwaited_turns_ = 0;  // In a row.
   /// Spaced by a power of two, all their first bytes would compete for a few places in the cache.
   DatagramReader reader_{64, Tunnel::max_datagram_bytes + 21 * cache_line_bytes};
   DatagramWriter writer_;
 
   std::atomic<std::size_t> tunnels_ = 0;
-  std::unordered_map<std::uint64_t, Client> clients_;
+  std::unordered_map<std::uint64_t, Client, std::hash<std::uint64_t>, std::equal_to<>,
+                     DenseAllocator<std::pair<const std::uint64_t, Client>>>
+      clients_;
   std::vector<Client*> stirred_;
   Timetable<Client> timetable_;
   Timetable<Call> calls_;  // A call's id holds its slot.

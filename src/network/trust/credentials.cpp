@@ -7,6 +7,7 @@
 #include <ctime>
 #include <optional>
 
+#include "base/dense_memory.hpp"
 #include "storage/followed_folders.hpp"
 #include "tagwarden/codec.hpp"
 #include "trust/certificate.hpp"
@@ -243,7 +244,7 @@ std::shared_ptr<const Peer> Credentials::admit(X509* certificate, const SSL_CTX*
   }
   std::shared_ptr<Peer> peer = peers_[fingerprint].lock();
   if (peer && !peer->lapsed) return peer;
-  peer = std::make_shared<Peer>();
+  peer = std::allocate_shared<Peer>(DenseAllocator<Peer>{});
   static_cast<Holder&>(*peer) = holder_of(certificate);
   peer->fingerprint = fingerprint;
   must(X509_up_ref(certificate));
