@@ -61,7 +61,8 @@ void IoThread::rest(Instant turn_began, unsigned idle_turns) {
   const Duration gathering = std::max(net::gathering_for(clients) / 2, net::gathering_for(clients / 2));
   if (idle_turns > clients / clients_for_idle_turn || gathering == Duration{}) return wait_for_work();
   if (awaited_sockets_.is_open()) awaited_sockets_.release();
-  std::this_thread::sleep_until(turn_began + gathering);
+  std::this_thread::sleep_until(
+      turn_began + net::stretched(gathering, queueing_.usual_wait(turn_began.time_since_epoch())));
 }
 
 bool IoThread::turn() {

@@ -18,6 +18,7 @@
 #include "courier/datagram_batches.hpp"
 #include "courier/tunnel.hpp"
 #include "os/governed_priority.hpp"
+#include "os/queueing.hpp"
 #include "tagwarden/client_process.hpp"
 
 namespace tw::detail {
@@ -123,6 +124,7 @@ class IoThread {
   // own.
   int sockets_;
   boost::asio::posix::stream_descriptor awaited_sockets_{io};  // The same, until the thread is busy.
+  os::Queueing queueing_;
   bool awaits_sockets_ = false;
   bool is_behind_ = false;
   std::atomic<std::thread::id> id_;

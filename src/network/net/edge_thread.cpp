@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "courier/gathering.hpp"
 #include "os/governed_priority.hpp"
+#include "os/queueing.hpp"
 #include "protocol/seat_frames.hpp"
 
 namespace tw::net {
@@ -99,6 +100,7 @@ void EdgeThread::join() {
 void EdgeThread::run(bool realtime) {
   ::pthread_setname_np(::pthread_self(), fmt::format("edge {}", number_).c_str());
   os::GovernedPriority priority;
+  os::Queueing queueing;
   if (realtime) priority.raise();
   for (Duration woke = monotonic();;) {
     auto [expects_more, due] = turns_.take();
@@ -117,7 +119,7 @@ void EdgeThread::run(bool realtime) {
     } else if (due > now) {
       // A plain sleep is the cheapest way to wait.
       const Duration gathering = stands_in ? longest_gathering : gathering_for(clients_.size());
-      std::this_thread::sleep_for(woke + gathering - now);
+      std::this_thread::sleep_for(woke + stretched(gathering, queueing.usual_wait(now)) - now);
     }
     const Duration worked = now - woke;
     priority.account(worked, monotonic() - now);
