@@ -72,7 +72,8 @@ TEST_F(BridgeGrowth, EventsKeepAFieldThatWasGainedBeforeAChange) {
   publisher->publish(publisher->port<WeighedMove>("moves"), {1, 900});
   ASSERT_TRUE(passed->next(long_enough));
   write("books.toml", fmt::format("module = 'clerk.so'\n{}[ingress.more]\n[federate.second]\ntype = 'Clerk'\n"
-                                  "[[connect]]\nfrom = 'more'\nto = 'second'\n", clerk));
+                                  "[[connect]]\nfrom = 'more'\nto = 'second'\n",
+                                  clerk));
   apply({"--stop"});
   bridge.signal(SIGCONT);
   EXPECT_EQ(json::parse(books.listen(1).front().payload).value("weight_kg", 0), 900);

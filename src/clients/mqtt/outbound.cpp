@@ -387,7 +387,8 @@ class Outbound final : public Leg {
   std::optional<Received> next(Duration wait) {
     std::optional<Received> message = subscription_->next(wait);
     if (const MessageGap gap = subscription_->take_gap())
-      shared_.say(fmt::format("up to {} events of {} were dropped, since it was too far behind", gap.messages, route_.durable));
+      shared_.say(fmt::format("up to {} events of {} were dropped, since it was too far behind", gap.messages,
+                              route_.durable));
     return message;
   }
 
