@@ -1,6 +1,7 @@
 tagwarden_module(witness module/witness.cpp)
 tagwarden_module(fleet_witness module/fleet_witness.cpp)
 tagwarden_module(roam_witness module/roam_witness.cpp)
+configure_file(module/grow.py ${PROJECT_BINARY_DIR}/lib/grow.py COPYONLY)
 add_executable(outside_roamer module/roamer.cpp)
 target_link_libraries(outside_roamer PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
 
@@ -47,6 +48,9 @@ if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME outside.doctored_records_of_roamers_fail
            COMMAND ${isolated} python3 -B -m unittest outside.doctored_roamers_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  list(APPEND tests outside.doctored_records_fail outside.doctored_records_of_roamers_fail)
+  add_test(NAME outside.doctored_records_of_growth_fail COMMAND python3 -B -m unittest outside.doctored_growth_test
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  list(APPEND tests outside.doctored_records_fail outside.doctored_records_of_roamers_fail
+                    outside.doctored_records_of_growth_fail)
 endif()
 set_tests_properties(${tests} PROPERTIES ENVIRONMENT TAGWARDEN_PROGRAM=$<TARGET_FILE:tagwarden> TIMEOUT 600)

@@ -5,6 +5,7 @@ from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_s
 from .check_edits import check_tariffs, stops_of_changes
 from .check_federates import check_connection, check_editions, check_steps, check_ticks
 from .check_fleet import check_fleet
+from .check_growth import check_growth
 from .check_outages import check_outage, check_stops
 from .check_roamers import check_roamers
 from .check_sinks import check_sink
@@ -45,6 +46,9 @@ def check(record: Record, skew: int) -> Verdict:
         return verdict
     if record.is_of_roamers:
         check_roamers(record, skew, verdict)
+        return verdict
+    if record.is_of_growth:
+        check_growth(record, verdict)
         return verdict
     # Everything through the horizon is owed. What came after it must still be right.
     horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)

@@ -16,6 +16,7 @@ from .editions import next_edition
 from .edits import Edits
 from .faults import Faults, network_faults
 from .fleet import FleetRecorder
+from .growth import GrowthFaults, GrowthRecorder
 from .long_faults import LongFaults
 from .nodes import Nodes, first_pin
 from .record import Record, note
@@ -28,6 +29,7 @@ from .wiring import MS
 HERE = Path(__file__).resolve().parent.parent
 FEDERATION = HERE / "federation.toml"
 FLEET = HERE / "fleet.toml"
+GROW = HERE / "grow.toml"
 ROAM = HERE / "roam.toml"
 RUNAWAY = HERE / "runaway.toml"
 SECONDS_A_ROUND, WITH_MORE_FAULTS = 45, 100  # Roughly. It only spreads the network's faults.
@@ -47,12 +49,14 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     if more_faults and load.fleet:
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
-        raise Stuck("--edits, --long-faults and --roamers go with neither --more-faults nor --fleet")
+        raise Stuck("--more-faults and --fleet go with none of --edits, --long-faults, --roamers and --growth")
     if copies < 3 and dealer is RoomFaults:
         raise Stuck("--rooms needs three copies or five")
     if load.roamers:
         federation = work / ROAM.name
         write_federation(ROAM, federation, load)
+    elif dealer is GrowthFaults:
+        federation = GROW
     elif first_pin(count) and not load.fleet:
         federation = work / FEDERATION.name
         federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
@@ -74,6 +78,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         for name in nodes.names:
             nodes.start(name)
         recorder = (RoamRecorder(nodes.target, federation, folder, load) if load.roamers
+                    else GrowthRecorder(nodes.target, federation, folder, load) if dealer is GrowthFaults
                     else recorder_of(nodes.target, folder, load))
         with ThreadPoolExecutor(1) as pool:
             dealing = pool.submit(deal)
@@ -117,6 +122,7 @@ def local(options: argparse.Namespace) -> int:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
         dealer = (RoomFaults if options.rooms else RoamFaults if options.roamers
+                  else GrowthFaults if options.growth
                   else LongFaults if options.long_faults else Edits if options.edits else Faults)
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
                            options.more_faults, dealer, options.only, load_of(options), options.third_site)
@@ -173,6 +179,8 @@ def parser() -> argparse.ArgumentParser:
                       help="deal only restarts, power cuts and lost disks beside a node that stays dead")
     step.add_argument("--third-site", action="store_true",
                       help="put the nodes in two rooms, and give the last `leads = false`; it takes no pin")
+    step.add_argument("--growth", action="store_true",
+                      help="use grow.toml: messages that gain fields, and a reader that is allowed gaps")
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
     step.add_argument("--period-ms", type=int, default=10, choices=(10, 20, 40),
                       help="of their ticks; a deadline is four periods")

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import subprocess
+import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -33,6 +34,12 @@ class Target:
 
     def command(self, *words: str) -> list[str]:
         return [str(self.program), *words, "--cluster", str(self.cluster)]
+
+    def python(self, module: str, *words: str) -> list[str]:
+        """Runs one of this package's clients, with the libraries that were built beside the program."""
+        lib = self.program.parent.parent / "lib"
+        return ["env", f"PYTHONPATH={Path(__file__).parent.parent}:{lib}/python3/dist-packages",
+                f"LD_LIBRARY_PATH={lib}", sys.executable, "-B", "-m", f"outside.{module}", *words]
 
     def ask(self, *words: str) -> Json:
         """What a command prints with --json, or nothing if it failed."""

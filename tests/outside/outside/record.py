@@ -1,6 +1,7 @@
 """A record: the folder in which clients wrote down what they sent and got, and how to read it back.
 
-federation.toml      what ran; or fleet.toml, or roam.toml
+federation.toml      what ran; or fleet.toml, roam.toml or grow.toml
+NAME.RUN.untyped     what each run of a Python client with no type printed
 VEHICLE.RUN.roamed   what each run of a roamer sent, heard and did
 VEHICLE.RUN.spooled  what each run of `publish --spool` printed
 PORT.sent            the lines given to `publish`, each written before it was first sent
@@ -126,6 +127,7 @@ class Record:
     wiring: Wiring
     is_of_fleet: bool = False
     is_of_roamers: bool = False
+    is_of_growth: bool = False
 
     @classmethod
     def open(cls, folder: Path) -> "Record":
@@ -133,6 +135,8 @@ class Record:
             return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_fleet=True)
         if (folder / "roam.toml").exists():
             return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_roamers=True)
+        if (folder / "grow.toml").exists():
+            return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_growth=True)
         return cls(folder, read_wiring(folder / "federation.toml"))
 
     @cached_property

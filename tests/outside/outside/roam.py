@@ -6,7 +6,6 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 import time
 import tomllib
@@ -101,10 +100,7 @@ class Roamer(Client):
         target = self.setting.target
         if self.language == "c++":
             return [str(target.program.with_name("outside_roamer"))]
-        lib = target.program.parent.parent / "lib"
-        return ["env", f"PYTHONPATH={Path(__file__).parent.parent}:{lib}/python3/dist-packages",
-                f"LD_LIBRARY_PATH={lib}", sys.executable, "-B", "-m", "outside.vehicle", self.language,
-                str(target.origin_by_ns - MOST_SKEW)]
+        return target.python("vehicle", self.language, str(target.origin_by_ns - MOST_SKEW))
 
     def command(self) -> list[str]:
         target = self.setting.target
