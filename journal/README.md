@@ -141,6 +141,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The outside check of releases](outside-check-of-releases.md) | Can a release, a mend or an upgrade give a wrong bill? |
 | [The outside check of ticks](outside-check-of-ticks.md) | Does a roamer keep its promises on a bad radio, while nodes fail? |
+| [The outside check of the promises](outside-check-of-promises.md) | What does 0.5.0 promise, and which of that has been seen to hold from outside? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [A shorter manual](shorter-manual.md) | What belongs on a user's page, why did it grow back, and how are the runbooks tested? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |

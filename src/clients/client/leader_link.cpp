@@ -4,6 +4,7 @@
 
 #include "client/handshake_pace.hpp"
 #include "client/tunnels.hpp"
+#include "client/trace.hpp"
 #include "protocol/seat_frames.hpp"
 
 namespace tw::client {
@@ -379,6 +380,7 @@ void LeaderLink::follow_advice(NodeId named_leader) {
 void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) {
   if (leader_) drop(*leader_, "");
   leader_ = copy;
+  if (topology_.credentials) trace(topology_.credentials->holder().name, fmt::format("leader {} node{} rt{}", shard_, copies_[copy].node, int(topology_.shards[shard_].realtime)));
   search_permit_ = call_permit_ = nullptr;
   silent_since_ = Instant::max();
   copies_[copy].state.clear();

@@ -1,0 +1,108 @@
+# The outside check of the promises
+
+## The problem
+
+Version 0.5.0 replaced how code is chosen and how a vehicle's tick travels. It added five copies, gaps, messages that grow and changes that outlive a node. Each came with tests by its author, which share that author's idea of it.
+So a model that wrote none of the product listed the promises anew, from the brief and the manual of 410dc3ca6. It then held records of real clients to them, while nodes failed under load. The earlier checks are [the first](outside-check.md), [that of releases](outside-check-of-releases.md) and [that of ticks](outside-check-of-ticks.md).
+
+## The promises
+
+A name in backticks is a check of [tests/outside](../tests/outside/README.md). *By hand* is a script on real processes that was not kept. *None* means that no outside check covers it, whatever the product's own tests do.
+
+### The brief
+
+| Promise | Check |
+|---|---|
+| Events come in order of tag, microstep and source. | `order` |
+| The same on-time inputs give the same bytes. | `state` |
+| A saved message is never lost. | `saved is kept`, `receipts`, `ingress` |
+| It is handled in order, or goes once to the tardy handler with both tags. | `exactly once`, `ledger` |
+| No message is both in order and tardy. | `not tardy` |
+| A tag begins only when its inputs are known, or its maxwait is over. | `absence`, `never early` |
+| A tag is held for at most W + 5 ms, and every timeout is recorded. | None, but for `decides`, which allows 10 s. A hold and a slow commit look the same from outside. |
+| A restarted federate resumes, and never sends other content for a tag. | `state`, `same content` |
+| Billing never acts on half a picture. | `complete`, `one tag`, `ledger` |
+| A brake acts within 40 ms, with 20,000 federates and on up to 1,000 machines. | None. `stale` and `fail-safe` show only that a late command is never obeyed. |
+| Waits do not stack, announcements stay small, and a pause causes no storm. | None |
+| Skew does not make timeouts and reports disagree. | None. The other checks hold with clocks 4 ms apart. |
+
+### Faults and copies
+
+| Promise | Check |
+|---|---|
+| Nothing leaves a shard before a majority has it. | `majority`. That it is synced takes real power cuts, which only the first check had. |
+| A crash, pause or cut of any nodes costs only time, and so do lost or doubled packets. | `progress`, `clients go on`, under every deck of faults |
+| An empty or old disk catches up before it votes, and damage is repaired. | `saved is kept`, under `wipe`, `old_disk` and `decay` |
+| A node that crashes beside a dead one goes on, and `recover` ends the wait after a power cut. | `progress`, with `--rooms` |
+| Five copies outlast any two nodes, two disks or a rack, and a power cut that leaves one dead. | The same with `--copies 5`. Racks by hand, in the field port. |
+| A lost node's copies move, and go back. | `--long-faults` |
+| Nodes are added and retired with no stop. | None |
+| An heir takes over within its slack. | None. [The figures below](#targets-f2-and-f3) are from a busy host. |
+| A replaced host, twin folders and a snapshot of memory do not count. | None this time |
+| A full disk or quota stops ingress, and drops nothing. | None |
+| A reader that is allowed a gap is told of all that it missed, and its shard goes on. | `gap`. None for a sink's gap, or for `when_full = "stop"`. |
+| A failing federate is quarantined alone, and its readers go on. | `quarantine`, `decides`, for endless microsteps only |
+| A wrong clock never turns tags back, and raises an alarm. | None |
+
+### Code, changes and backups
+
+| Promise | Check |
+|---|---|
+| A tag is handled by the release that was applied for it, and billing changes at one tag. | `one tag`, `settings`, `new code` |
+| An `apply` takes effect wholly or not at all, whoever dies. | `settings`, with `--edits` |
+| No start changes any code. | `no start` |
+| A trial ends at the first harm, billing is never on trial, and `mend` reaches only what is stuck. | By hand, in [the check of releases](outside-check-of-releases.md) |
+| Devices get new code only at a restart or a change. | By hand, for a driver |
+| A stop runs every shard through one tag, and all timers agree on its gap. | `stop`, `ticks` |
+| `apply --stop` keeps states, messages and sessions, and clients carry on with no gap or repeat. | `no gap`, `ingress`, `state`, with `--edits` |
+| It survives the loss of a node. | `lose_a_node_in_a_stop`. By hand for a node with pinned shards of one, three and five copies. |
+| A change refuses to lose anything unasked. | By hand, for edits of a message only |
+| A message gains optional fields with no stop, and no field is dropped or misread. | `fields`. By hand for drivers, spools, roamers, the bridge, the black box and backups. |
+| Another edit of a type names the clients that it locks out, and they are refused. | By hand, for roamers and `tail` |
+| A backup has all that was saved before its cut, and spools send the rest. | By hand, with no faults |
+| Spare members begin with no stop, and count what they drop. | None |
+| Folders of earlier releases open whole. | None this time |
+
+### Clients, fleets and devices
+
+| Promise | Check |
+|---|---|
+| A session's resend makes no duplicate, and a replay that differs gets no receipt. | `ingress`, `session`, `replay` |
+| A tag behind the progress, or far ahead, is refused. | `refused` |
+| A durable subscriber misses nothing, and a cursor resumes exactly. | `no gap`, `cursor`, `from start` |
+| A sink gets every message in order, with a stable id and an honest lag. | `sink`, `stable id`, `lag`, `stale`, `pinned` |
+| A spool saves each message once, and a late one is a correction. | `spool`, `correction`. None for a full or damaged disk. |
+| A seat has one holder, and nothing of one tenure reaches the next. | `seat`, `own commands`, `sign-off`, `barred`. None for `expire_after`. |
+| A roamer's reading is saved once or counted as dropped, however its datagrams fare. | `exactly once`, `saved is kept`, `dropped` |
+| It hears each command once, obeys the strictest, and never a stale one. | `no gap`, `strictest`, `stale` |
+| Its fail-safe fires if a seat lapses, or its program ends. | `fail-safe` |
+| The roamers for Python and C promise the same. | The same checks but `no gap`, with `--languages` |
+| A sink's fail-safe fires however its node ends. | None |
+| The bridge acknowledges only what is saved, doubles nothing that has an id, and tells of gaps. | By hand for grown messages, with one outage. None for the rest. |
+| A client may use only what its certificate names. | None. Every connection uses TLS. |
+
+### Reports
+
+| Promise | Check |
+|---|---|
+| `status` is healthy only while owed work is done. | `health` |
+| `why`, `fleet`, `incidents`, the page and the metrics name the right cause. | None |
+| The black box keeps each step, and `history` and `replay` show what the code saw. | By hand, across growth, a rollback and two changes |
+| `check` and `plan` refuse and predict what the manual says. | None |
+
+## The finds
+
+All four are in messages that grow, which nobody had tested from outside. None needed a fault. Each came from asking what a rule does when it cannot be kept, and showed every time.
+
+| Find | What came | Outcome |
+|---|---|---|
+| Two groups of ports had different fields in one place, both were rolled back, and a change connected them. | A saved `wind = 7` was read as `kg = 7`. The table of names had silently left out the field that objected. | The change is refused. |
+| `tail --durable` was behind both a new field and an `apply --stop`. | It printed and acknowledged the messages without that field. No answer had been taken for no field. | It ends with an error, and gets them whole at its next start. The bridge subscribes again. |
+| Devices sent the bridge 32 keys that their type lacks. | It never asked about a 33rd, so a new field was dropped with every node up. | It asks about every new key. |
+| `publish --session` was run again after its port had gained a field. | The same input is refused, since it is now encoded with one more byte. Nothing is lost, but the advice to take a new session would bill twice. | A known issue. One length for all versions would refuse the sessions of 0.4.0 instead. |
+
+The first fix of the second find ended the whole bridge, which the next check showed. A running `publish --spool` also ends at its first line with a new field, and takes it at its next start.
+
+## My own mistake
+
+The check of the roamers for Python and C first called one command stale in 29,048. Those roamers show a command only as it is obeyed, and this one had come in time while another seat had lapsed. It is now judged by its own lapse, and each `obey` must have one command that is still fresh.
