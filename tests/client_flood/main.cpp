@@ -37,7 +37,7 @@ class Flood {
     }
     const Duration end = net::monotonic() + options_.seconds * 1s;
     for (Duration again = {}; net::monotonic() < end; loop_.turn(1ms)) {
-      if (options_.manner == "status") ask_each(protocol::GetStatus{}, 1000);
+      if (options_.manner == "status") ask_each(protocol::Ping{}, 1000);
       if (net::monotonic() < again) continue;
       again = options_.manner == "history" ? net::monotonic() + 1s : forever;
       if (options_.manner != "status") ask_each(subscription(), 1);

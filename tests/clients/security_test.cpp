@@ -176,9 +176,8 @@ TEST_F(Security, OperatorsRequestsNeedTheirRole) {
                                  Request{protocol::CutShard{1}}, Request{protocol::KeepLog{1, 1}},
                                  Request{protocol::ReadLog{1, 0, 1}}})
     EXPECT_THAT(shard.refusal_of(request), HasSubstr("not an operator"));
-  const auto status = std::get<protocol::ShardStatus>(shard.ask<Reply>(Request{protocol::GetStatus{}}));
-  EXPECT_TRUE(status.serving);
-  EXPECT_EQ(status.committed, 0);
+  EXPECT_THAT(shard.refusal_of(protocol::GetStatus{}), HasSubstr("not an operator"));
+  EXPECT_TRUE(std::get<protocol::Leadership>(shard.ask<Reply>(Request{protocol::Ping{}})).serving);
   const auto answer = call("client-gatehouse", protocol::DirectoryPurpose{})
                           .ask<protocol::Answer>(protocol::Question{protocol::Exit{}});
   EXPECT_THAT(std::get<protocol::Unknown>(answer).reason, HasSubstr("needs an operator's"));
@@ -352,7 +351,7 @@ TEST_F(Security, AClientThatFloodsAndNeverReadsLeavesTheOthersServed) {
   certify({"--client=greedy"});
   Caller greedy = call("client-greedy", protocol::ShardPurpose{find_port("gate").shard});
   Bytes requests;
-  for (int i = 0; i < 100'000; ++i) framing::append_frame(requests, Request{protocol::GetStatus{}});
+  for (int i = 0; i < 100'000; ++i) framing::append_frame(requests, Request{protocol::Ping{}});
   std::jthread flood{[&] {
     expect_throw<boost::system::system_error>(
         [&] {

@@ -209,7 +209,7 @@ TEST_F(Tunnels, ATunnelThatWasOnlyIdleIsNotStuckAsSoonAsItsNodeIsSlow) {
   std::shared_ptr<client::NodeTunnel> tunnel;
   std::unique_ptr<client::Call> call;
   std::promise<void> answered;
-  const protocol::Request ping{protocol::GetStatus{.brief = true}};
+  const protocol::Request ping{protocol::Ping{}};
   // On a quick path it would at once turn to TCP, where the host answers for the node.
   hub.run([&] {
     tunnel = std::make_shared<client::NodeTunnel>(hub.thread(), hub.topology(), hub.topology().address_of(0),

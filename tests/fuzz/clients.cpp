@@ -130,7 +130,7 @@ std::vector<Bytes> sample_requests() {
   }
   std::vector<Bytes> roaming =
       frames_of({publish.front(), protocol::Subscribe{.channels = {0}, .packed = true},
-                 protocol::TellCommands{{.fresh = 20}}, protocol::GetStatus{}});
+                 protocol::TellCommands{{.fresh = 20}}, protocol::Ping{}});
   const Bytes charge = to_bytes(Charge{12});
   protocol::ReadingsWriter readings{*roaming.emplace(roaming.end() - 1), 1, {}};
   readings.add({Tills{1}.find("gate[0]").federate, charge, Tag{1ms, 2}, Tag{5ms}});

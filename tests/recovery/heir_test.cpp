@@ -125,12 +125,12 @@ class ClientOfHeir : public HotHeir {
 };
 
 TEST_F(ClientOfHeir, IsCalledOverBeforeTheVoteAndNeedNotAskAgain) {
-  const auto told = std::get<protocol::ShardStatus>(news.value());
+  const auto told = std::get<protocol::Leadership>(news.value());
   EXPECT_EQ(told.role, "candidate");
   relay.run_for(100ms);
   ASSERT_EQ(replies.size(), 2U);
-  EXPECT_TRUE(std::get<protocol::ShardStatus>(replies[0]).serving);
-  EXPECT_EQ(std::get<protocol::ShardStatus>(replies[0]).term, told.term);
+  EXPECT_TRUE(std::get<protocol::Leadership>(replies[0]).serving);
+  EXPECT_EQ(std::get<protocol::Leadership>(replies[0]).term, told.term);
   EXPECT_TRUE(std::holds_alternative<protocol::SessionOpened>(replies[1]));
 }
 

@@ -105,7 +105,7 @@ TEST(SharedPayload, CannotMakeAParcelLargerThanItsBytes) {
   const auto spot = static_cast<std::size_t>(one.arrive(0, Tag{}, long_text()));
   Bytes two = copy_of(one.view());
   two.push_back(static_cast<std::uint8_t>(history::Kind::arrive));
-  history::append_varint(two, history::shared_payload + two.size() - spot);
+  append_varint(two, history::shared_payload + two.size() - spot);
   ASSERT_EQ(count_payloads(two, long_text()), 2);
 
   const link::Parcel parcel{.session = {1, 1}, .sender = 1, .serial = 1, .through = 1};

@@ -35,7 +35,7 @@ void Radio::on_worker_frame(const std::optional<ByteView>& frame) {
   } else if (protocol::is_of_kind(*frame, protocol::receipt_kind)) {
     line.set_receipt(protocol::saved_in(*frame), now() + 50ms);
   } else if (protocol::is_of_kind(*frame,
-                                  boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value)) {
+                                  boost::mp11::mp_find<protocol::Reply, protocol::Leadership>::value)) {
     line.send_with_tick(*frame);
   } else {
     line.send(*frame,

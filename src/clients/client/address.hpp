@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/directory.hpp"
+#include "protocol/handshake.hpp"
 #include "trust/credentials.hpp"
 
 namespace tw::client {
@@ -25,7 +26,8 @@ struct Topology : protocol::Overview {
   Duration origin{};                                // Since the Unix epoch.
   std::shared_ptr<trust::Credentials> credentials;  // Null if the nodes have no certificates.
   std::uint32_t generation = 0;
-  mutable bool outdated = false;  // A connection has met a later generation, so none of this holds.
+  mutable bool outdated = false;            // A connection has met a later generation, so none of this holds.
+  std::optional<protocol::Range> levels{};  // As in a Hello.
 
   [[nodiscard]] Address address_of(NodeId node) const { return {nodes[node].host, nodes[node].port}; }
 };

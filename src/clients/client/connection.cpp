@@ -175,6 +175,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
         return user.id ? refuse(user.objection_as_listener()) : fail(user.objection_as_listener());
     }
     welcome = std::get<protocol::Welcome>(reply);
+    if (!protocol::versions.has(welcome->version))
+      return refuse(fmt::format("it chose protocol version {}, which was not offered", welcome->version));
     if (expected_ != nullptr && expected_->plan != welcome->plan) {
       if (welcome->generation > expected_->generation) std::atomic_ref{expected_->outdated} = true;
       return fail(expected_->outdated ? outdated_client : "it has missed a change to the federation");
@@ -222,9 +224,10 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
 Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
                        const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-                       Handlers handlers) {
-  protocol::Hello hello{.purpose = std::move(purpose)};
+                       Handlers handlers, std::optional<protocol::Range> levels) {
+  protocol::Hello hello{.levels = levels, .purpose = std::move(purpose)};
   if (expected != nullptr) hello.federation = expected->federation;
+  if (expected != nullptr && !levels) hello.levels = expected->levels;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
   socket_->connect(io, address);

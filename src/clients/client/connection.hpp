@@ -22,9 +22,10 @@ class Connection final : public Call {
   using Purpose = decltype(protocol::Hello::purpose);
 
   /// If `expected` is given, a node of any other federation or plan is turned down. It outlives this.
+  /// The `levels` are for the Hello, in place of its.
   Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
              const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-             Handlers handlers);
+             Handlers handlers, std::optional<protocol::Range> levels = std::nullopt);
   ~Connection() override;
 
   Bytes& outgoing() override;

@@ -121,6 +121,8 @@ class Crowd {
 
   protocol::Reply serve(protocol::ShardStatus& shard, const protocol::Request& request) {
     std::this_thread::sleep_for(100us);
+    if (std::holds_alternative<protocol::Ping>(request))
+      return protocol::Leadership{.serving = true, .term = shard.term};
     shard.serving = true;
     shard.now = steady_now() - began_;
     shard.furthest = std::max(shard.furthest, std::min(Tag{shard.now}, shard.stop.value_or(Tag::never())));

@@ -42,9 +42,11 @@ protocol::NodeChanges as_changes(const protocol::Overview& overview) {
 }  // namespace
 
 DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
-                             std::shared_ptr<trust::Credentials> credentials, Handlers handlers)
+                             std::shared_ptr<trust::Credentials> credentials, Handlers handlers,
+                             std::optional<protocol::Range> levels)
     : io_(io),
       credentials_(std::move(credentials)),
+      levels_(levels),
       handlers_(std::move(handlers)),
       seeds_(seeds),
       alarm_(io, [this] { tick(); }) {
@@ -163,7 +165,8 @@ void DirectoryLink::call(std::size_t candidate) {
       Connection::Handlers{
           .frame = [this,
                     candidate](ByteView frame) { on_answer(candidate, from_bytes<protocol::Answer>(frame)); },
-          .closed = [this, candidate](const std::string& cause) { drop(candidate, cause); }});
+          .closed = [this, candidate](const std::string& cause) { drop(candidate, cause); }},
+      levels_);
   connection->send(protocol::Question{protocol::Describe{}});
 }
 
@@ -197,6 +200,7 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   const protocol::Welcome& welcome = connection.welcome();
   topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,
                        welcome.origin,      credentials_,       welcome.generation};
+  topology_->levels = levels_;
   take(all);
   handlers_.ready({candidates_[candidate].called_at, boot_time(), welcome.now}, !welcome.is_unconfirmed);
 }

@@ -25,7 +25,8 @@ class DirectoryLink {
   };
 
   DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
-                std::shared_ptr<trust::Credentials> credentials, Handlers handlers);
+                std::shared_ptr<trust::Credentials> credentials, Handlers handlers,
+                std::optional<protocol::Range> levels = std::nullopt);
 
   /// Valid after `ready`. Only the nodes, and where the shards belong, change later.
   [[nodiscard]] const Topology& topology() const { return *topology_; }
@@ -76,6 +77,7 @@ class DirectoryLink {
 
   boost::asio::io_context& io_;
   std::shared_ptr<trust::Credentials> credentials_;
+  std::optional<protocol::Range> levels_;
   Handlers handlers_;
   std::vector<Address> seeds_;
   std::vector<Candidate> candidates_;

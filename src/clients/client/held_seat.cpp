@@ -245,7 +245,7 @@ bool HeldSeat::fetch_for_arrival(unsigned depth) const {
 void HeldSeat::connect(ShardId shard) {
   call_ = nullptr;
   link_ = hub_->link_to(shard,
-                        {.connected = [this](const protocol::ShardStatus&) { greet(); },
+                        {.connected = [this](const protocol::Leadership&) { greet(); },
                          .reply = [this](const protocol::Reply& reply) { on_reply(reply); },
                          .messages = [this](ByteView frame) { on_tick(frame); },
                          .lost = [this] { call_ = nullptr; },
@@ -262,8 +262,11 @@ void HeldSeat::greet() {
   core_.on_connected();
   told_clock_.reset();
   is_paused_ = false;
-  link_->send(protocol::OpenSession{
-      .name = session_, .holder = holder_, .resuming = core_.was_opened(), .unsaved = core_.unsaved()});
+  link_->send(protocol::OpenSession{.name = session_,
+                                    .holder = holder_,
+                                    .resuming = core_.was_opened(),
+                                    .unsaved = core_.unsaved(),
+                                    .version = protocol::own_version()});
   if (is_closing_) return link_->send(protocol::CloseSession{});
   if (!taken_) return link_->send(protocol::TakeSeat{pool_, common_.options.holder});
   send_readings();
@@ -422,7 +425,7 @@ void HeldSeat::begin_to_cross() {
 }
 
 void HeldSeat::cross(Hub& successor) {
-  const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
+  const protocol::GenerationEnded change = successor.end_of(hub_->topology().generation, session_);
   Source same;
   const Layout found = look_up(successor, same);
   const std::vector<Index> starts = successor.end_of(successor.topology().generation - 1, {}).next_starts;
@@ -430,7 +433,7 @@ void HeldSeat::cross(Hub& successor) {
     const std::scoped_lock lock(mutex_);
     if (is_closing_) return;
     const auto told =
-        std::ranges::find(change.sessions, layout_.shard, &protocol::GenerationEnd::Session::shard);
+        std::ranges::find(change.sessions, layout_.shard, &protocol::GenerationEnded::Session::shard);
     if (!core_.is_saved()) core_.on_opened(told == change.sessions.end() ? 0 : told->saved);
     std::map<std::uint32_t, std::uint32_t> renumbered;
     for (std::size_t port = 0; port < found.ports.size(); ++port)

@@ -103,7 +103,8 @@ void Hub::begin(const std::vector<Address>& seeds) {
                                     for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
                                   },
                               .troubled = [this](const std::string& trouble) { report(trouble); },
-                              .shut_out = [this] { shut_out_ = true; }});
+                              .shut_out = [this] { shut_out_ = true; }},
+      awaits_ == Awaits::any_node ? std::optional{protocol::levels} : std::nullopt);
   if (credentials_) refresh_.emplace(io_, [this] { refresh_credentials(); }).set(1s);
 }
 
@@ -286,7 +287,7 @@ Expected Hub::ask_around(const protocol::Question& question) {
     if (node.retired) continue;
     if (thread_gives_up.stop_requested()) throw Unavailable("it has been given up");
     try {
-      return NodeCall{{node.host, node.port}, credentials_, 5s}.ask<Expected>(question);
+      return NodeCall{{node.host, node.port}, credentials_, 5s, topology().levels}.ask<Expected>(question);
     } catch (const Unavailable&) {
       unheard = std::current_exception();
     } catch (const ClientError& error) {
@@ -298,8 +299,8 @@ Expected Hub::ask_around(const protocol::Question& question) {
   throw ClientError(fmt::format("{} ({})", outdated_client, refusal));
 }
 
-protocol::GenerationEnd Hub::end_of(std::uint32_t generation, const std::string& session) {
-  auto end = ask_around<protocol::GenerationEnd>(protocol::GetGenerationEnd{generation, session});
+protocol::GenerationEnded Hub::end_of(std::uint32_t generation, const std::string& session) {
+  auto end = ask_around<protocol::GenerationEnded>(protocol::GetGenerationEnd{generation, session});
   if (!end.stop) throw ClientError(outdated_client);
   return end;
 }

@@ -19,7 +19,8 @@ namespace tw::client {
 /// A client's thread, its tunnels and its link to the directory. Calls that wait are for other threads.
 class Hub : public Dense {
  public:
-  /// An operator makes no tags, and must be able to ask a node that is alone.
+  /// An operator makes no tags, and must be able to ask a node that is alone. Its requests are not frozen, so
+  /// it also needs nodes that share a level with it.
   enum class Awaits : std::uint8_t { any_node, confirmed_time };
 
   /// Throws ClientError.
@@ -109,7 +110,7 @@ class Hub : public Dense {
   }
 
   // These ask about an earlier generation, of each node until one can tell.
-  protocol::GenerationEnd end_of(std::uint32_t generation, const std::string& session);
+  protocol::GenerationEnded end_of(std::uint32_t generation, const std::string& session);
   protocol::Ports find_ended_ports(const protocol::FindEndedPorts& question);
   protocol::Messages read_missed(const protocol::GetMissed& question);
 

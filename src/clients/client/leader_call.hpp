@@ -10,7 +10,7 @@ namespace tw::client {
 class LeaderCall {
  public:
   LeaderCall(Hub& hub, ShardId shard) : hub_(hub), shard_(shard) {
-    const auto connected = [this](const protocol::ShardStatus& /*status*/) {
+    const auto connected = [this](const protocol::Leadership& /*status*/) {
       if (request_) link_->send(*request_);
     };
     const auto replied = [this](protocol::Reply& reply) {

@@ -299,7 +299,7 @@ void LeaderLink::keep_spare(std::size_t copy) {
       return;
   }
   dial(copy, true);
-  target.spare->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
+  target.spare->send(protocol::Request{protocol::Ping{}});
 }
 
 void LeaderLink::ask(std::size_t copy) {
@@ -311,7 +311,7 @@ void LeaderLink::ask(std::size_t copy) {
   if (std::exchange(target.asked, true)) return;
   target.asked_at = boot_time();
   const bool is_routine = copy == leader_ && leader_silence() < options_.patience / 2;
-  target.connection->send_by(to_bytes(protocol::Request{protocol::GetStatus{.brief = options_.pings}}),
+  target.connection->send_by(to_bytes(protocol::Request{protocol::Ping{}}),
                              is_routine ? forever : net::as_soon_as_may_be);
 }
 
@@ -326,7 +326,7 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
   if (copy == leader_) await_silence(steady_now(), {});
   if (handlers_.messages && copy == leader_ && is_read_in_place(frame)) return handlers_.messages(frame);
   auto reply = from_bytes<protocol::Reply>(frame);
-  const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+  const auto* status = std::get_if<protocol::Leadership>(&reply);
   if (std::holds_alternative<protocol::NotLeader>(reply)) {
     drop(copy, "not the leader");
   } else if (status != nullptr && (copies_[copy].asked || !status->serving)) {
@@ -337,15 +337,14 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
   }
 }
 
-void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status) {
+void LeaderLink::on_status(std::size_t copy, const protocol::Leadership& status) {
   copies_[copy].asked = false;
   answered_at_ = steady_now();
   for (Copy& other : copies_) other.is_guess |= status.serving && topology_.nodes[other.node].retired;
   learn_of(copies_[copy].node);
   for (const NodeId holder : status.holders) learn_of(holder);
-  const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
   if (copy == leader_) {
-    if (!status.serving) return drop(copy, state);
+    if (!status.serving) return drop(copy, status.state);
     if (std::exchange(copies_[copy].is_taking_over, false)) return meet_leader(status);
     review_at_ = clock_due_ = instant_in(between_clock_samples);
     if (!handlers_.is_idle && options_.tunnels != nullptr)
@@ -353,7 +352,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
     watch_followers(status);
     return tell_clock(copy, status);
   }
-  copies_[copy].state = state;
+  copies_[copy].state = status.serving ? "leader" : status.state;
   const bool current = leader_ && !copies_[copy].passes_on && !copies_[*leader_].is_taking_over
                            ? status.term > term_
                            : status.term >= term_ || steady_now() - content_at_ > long_search;
@@ -375,7 +374,7 @@ void LeaderLink::follow_advice(NodeId named_leader) {
   }
 }
 
-void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) {
+void LeaderLink::turn_to(std::size_t copy, const protocol::Leadership& status) {
   if (leader_) drop(*leader_, "");
   leader_ = copy;
   search_permit_ = call_permit_ = nullptr;
@@ -387,7 +386,7 @@ void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) 
   handlers_.connected(status);
 }
 
-void LeaderLink::meet_leader(const protocol::ShardStatus& status) {
+void LeaderLink::meet_leader(const protocol::Leadership& status) {
   // A candidate may fail before any other copy has heard of its term.
   if (status.serving) {
     term_ = status.term;
@@ -412,7 +411,7 @@ void LeaderLink::consider_detour(std::size_t copy, NodeId named_leader) {
   ask(copy);
 }
 
-void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at) {
+void LeaderLink::on_takeover(NodeId node, const protocol::Leadership& status, Duration asked_at) {
   const std::size_t copy = std::ranges::find(copies_, node, &Copy::node) - copies_.begin();
   if (copy == copies_.size() || status.term < term_ + (leader_ && copies_[*leader_].passes_on ? 0 : 1))
     return;
@@ -429,7 +428,7 @@ void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, D
   turn_to(copy, status);
 }
 
-void LeaderLink::watch_followers(const protocol::ShardStatus& status) {
+void LeaderLink::watch_followers(const protocol::Leadership& status) {
   if (!watch_) return;
   if (status.nodes_version > topology_.nodes_version) options_.tunnels->ask_for_nodes();
   // A home that has no copy is about to get one, and may then lead within a second.
@@ -445,16 +444,15 @@ void LeaderLink::learn_of(NodeId holder) {
   if (copy != copies_.end()) copy->is_guess = false;
 }
 
-void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& status) const {
+void LeaderLink::tell_clock(std::size_t copy, const protocol::Leadership& status) const {
   if (!handlers_.clock) return;
   // In the cluster's time, so that one node whose clock is off misleads nobody.
-  const history::Offset offset = status.clock.bearing.offset;
-  const bool measured = offset.bound != forever;
+  const bool measured = status.offset_bound != forever;
   handlers_.clock({.asked = copies_[copy].asked_at,
                    .heard = boot_time(),
-                   .told = status.now + (measured ? offset.value : Duration{}),
-                   .doubt = measured ? offset.bound : Duration{},
-                   .lead = measured ? -offset.value : Duration{},
+                   .told = status.now + (measured ? status.offset : Duration{}),
+                   .doubt = measured ? status.offset_bound : Duration{},
+                   .lead = measured ? -status.offset : Duration{},
                    .earlier_leads = status.earlier_leads});
 }
 

@@ -55,8 +55,7 @@ class LeaderLink : public Dense {
  public:
   struct Options {
     Duration patience{};
-    /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
-    /// A leader is then silent only while it owes an answer.
+    /// Without pings, a leader is silent only while it owes an answer.
     bool pings = true;
     Tunnels* tunnels =
         nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
@@ -71,7 +70,7 @@ class LeaderLink : public Dense {
   /// A handler may call the link, but not destroy it. Only the first two must be given.
   struct Handlers {
     /// A new connection: nothing sent before will be answered.
-    std::function<void(const protocol::ShardStatus&)> connected;
+    std::function<void(const protocol::Leadership&)> connected;
     std::function<void(protocol::Reply&)> reply;
     /// If it is given, it gets the replies that hold Messages, and a seat's packed frames, undecoded.
     std::function<void(ByteView)> messages;
@@ -120,7 +119,7 @@ class LeaderLink : public Dense {
     std::unique_ptr<Call> connection;
     std::unique_ptr<Call> spare;
     std::uint32_t spare_number = 0;  // As `dialled_` counts.
-    bool asked = false;              // The link's own GetStatus has no answer yet.
+    bool asked = false;              // The link's own Ping has no answer yet.
     Duration asked_at{};             // A boot time. A spare may have asked later.
     std::string state;
     AnswerLimit limit;
@@ -151,14 +150,14 @@ class LeaderLink : public Dense {
   void dial(std::size_t copy, bool as_spare = false);
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
-  void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void on_status(std::size_t copy, const protocol::Leadership& status);
   void follow_advice(NodeId named_leader);
-  void turn_to(std::size_t copy, const protocol::ShardStatus& status);
-  void meet_leader(const protocol::ShardStatus& status);
+  void turn_to(std::size_t copy, const protocol::Leadership& status);
+  void meet_leader(const protocol::Leadership& status);
   void consider_detour(std::size_t copy, NodeId named_leader);
-  void on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at);
-  void watch_followers(const protocol::ShardStatus& status);
-  void tell_clock(std::size_t copy, const protocol::ShardStatus& status) const;
+  void on_takeover(NodeId node, const protocol::Leadership& status, Duration asked_at);
+  void watch_followers(const protocol::Leadership& status);
+  void tell_clock(std::size_t copy, const protocol::Leadership& status) const;
   void drop(std::size_t copy, const std::string& state);
   void hang_up_on_others();
 

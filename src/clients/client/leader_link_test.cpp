@@ -50,7 +50,7 @@ class BadLine : public testing::Test {
   void answer_until_connected(Duration delay) {
     Bytes answer;
     framing::append_frame(answer, protocol::HelloReply{protocol::Welcome{}});
-    framing::append_frame(answer, protocol::Reply{protocol::ShardStatus{.serving = true}});
+    framing::append_frame(answer, protocol::Reply{protocol::Leadership{.serving = true}});
     std::vector<Instant> due;
     for (const Instant end = instant_in(60s); connections_ == 0; io_.run_for(10ms)) {
       ASSERT_LT(steady_now(), end);

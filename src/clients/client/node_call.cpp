@@ -3,11 +3,12 @@
 namespace tw::client {
 
 NodeCall::NodeCall(const Address& address, const std::shared_ptr<trust::Credentials>& credentials,
-                   Duration patience)
+                   Duration patience, std::optional<protocol::Range> levels)
     : patience_(patience),
       connection_(io_, address, protocol::DirectoryPurpose{}, credentials, nullptr,
                   {.frame = [this](ByteView frame) { answer_ = from_bytes<protocol::Answer>(frame); },
-                   .closed = [this](const std::string& cause) { failure_ = cause; }}) {}
+                   .closed = [this](const std::string& cause) { failure_ = cause; }},
+                  levels) {}
 
 protocol::Answer NodeCall::answer_to(const protocol::Question& question) {
   if (!failure_) connection_.send(question);

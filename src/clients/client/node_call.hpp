@@ -9,7 +9,8 @@ namespace tw::client {
 /// of reach or silent for `patience`, and ClientError if it refuses.
 class NodeCall {
  public:
-  NodeCall(const Address& address, const std::shared_ptr<trust::Credentials>& credentials, Duration patience);
+  NodeCall(const Address& address, const std::shared_ptr<trust::Credentials>& credentials, Duration patience,
+           std::optional<protocol::Range> levels = protocol::levels);
 
   template <class Expected>
   Expected ask(const protocol::Question& question) {

@@ -7,7 +7,8 @@
 #include <queue>
 #include <vector>
 
-#include "protocol/client_frames.hpp"
+#include "protocol/client_messages.hpp"
+#include "protocol/stored_forms.hpp"
 #include "tagwarden/client_publisher.hpp"
 
 namespace tw::client {

@@ -61,7 +61,7 @@ bool SessionPublisher::begin_to_cross() {
 }
 
 bool SessionPublisher::cross(Hub& successor) {
-  const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
+  const protocol::GenerationEnded change = successor.end_of(hub_->topology().generation, session_);
   if (hub_->run([&] { return close_by(change); })) return true;
   protocol::Ports found;
   try {
@@ -113,10 +113,10 @@ void SessionPublisher::forget_removed_seats(Hub& successor) {
   });
 }
 
-bool SessionPublisher::close_by(const protocol::GenerationEnd& change) {
+bool SessionPublisher::close_by(const protocol::GenerationEnded& change) {
   const std::scoped_lock lock(mutex_);
   const bool is_gone = home_shard_ ? std::ranges::count(change.sessions, *home_shard_,
-                                                        &protocol::GenerationEnd::Session::shard) == 0
+                                                        &protocol::GenerationEnded::Session::shard) == 0
                                    : protocol::is_nameless(session_);
   if (!closing_ || !(is_gone || (home_ != nullptr && home_->closed))) return false;
   for (auto& [shard, lane] : lanes_) lane.closed = true;
@@ -124,10 +124,10 @@ bool SessionPublisher::close_by(const protocol::GenerationEnd& change) {
   return true;
 }
 
-void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
+void SessionPublisher::settle_by(const protocol::GenerationEnded& change) {
   for (auto& [shard, lane] : lanes_) {
     std::unique_lock lock(mutex_);
-    const auto told = std::ranges::find(change.sessions, shard, &protocol::GenerationEnd::Session::shard);
+    const auto told = std::ranges::find(change.sessions, shard, &protocol::GenerationEnded::Session::shard);
     // Its successor's count would pass for its own.
     if (lane.outbox.ever_opened() && told != change.sessions.end() && told->holder != holder_)
       throw ClientError(fmt::format("another client has opened session \"{}\"", session_));

@@ -92,12 +92,12 @@ std::vector<PortRange> SessionPublisher::ranges_of(std::span<const RawPort> port
   return ranges;
 }
 
-void SessionPublisher::save_queues(std::vector<history::BrokerQueue> queues) {
+void SessionPublisher::save_queues(const std::vector<history::BrokerQueue>& queues) {
   const std::scoped_lock one_at_a_time(asking_);
   std::unique_lock lock = enter();
   await_answers(lock);
   if (only_shard_) {
-    home_->question = protocol::GetProgress{.queues = std::move(queues)};
+    home_->question = protocol::GetProgress{.queues = protocol::for_client(queues)};
     post_pump(*home_);
     await_answers(lock);
   }
@@ -150,7 +150,7 @@ void SessionPublisher::on_progress(SessionLane& lane, const protocol::PortProgre
     throw DecodeError("progress came that was not asked for");
   for (std::size_t i = 0; i < told.tags.size(); ++i)
     lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i],
-                                        told.jumped[i]};
+                                        protocol::as_stored(told.jumped[i], asked->federates[i])};
   lane.question.reset();
 }
 

@@ -66,7 +66,7 @@ SessionLane& SessionPublisher::lane_of(ShardId shard) {
   if (!added) return lane;
   lane.listed = lane.vouched = !home_shard_;
   lane.link = hub_->link_to(shard, {.connected =
-                                        [this, &lane](const protocol::ShardStatus& status) {
+                                        [this, &lane](const protocol::Leadership& status) {
                                           const std::scoped_lock lock(mutex_);
                                           greet(lane);
                                           resend(lane, status.term);
@@ -90,7 +90,8 @@ void SessionPublisher::greet(SessionLane& lane) {
   }
   const bool resumes = lane.outbox.ever_opened() || (&lane == home_ && was_carried_);
   lane.link->send(protocol::OpenSession{session_, holder_, resumes, epoch_.value(),
-                                        &lane == home_ ? 0 : birth_, lane.outbox.unsaved()});
+                                        &lane == home_ ? 0 : birth_, lane.outbox.unsaved(),
+                                        protocol::own_version()});
 }
 
 void SessionPublisher::resend(SessionLane& lane, Term term) const {
@@ -204,12 +205,12 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
     birth_ = opened.birth;
     all_listed_ = opened.all_listed;
     awaiting_home_.clear();
-    if (first) earlier_queues_ = opened.queues;
+    if (first) earlier_queues_ = protocol::as_stored(opened.queues);
     if (!only_shard_) on_listed(opened.shards, first);
     list_lanes();
   }
   try {
-    lane.outbox.opened(opened.saved, opened.ports);
+    lane.outbox.opened(opened.saved, protocol::as_stored(opened.ports));
   } catch (const ClientError& error) {
     return break_session(lane, error.what());
   }

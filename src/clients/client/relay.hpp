@@ -43,7 +43,7 @@ class Relay : public Publisher {
   virtual history::PortCount all_saved_earlier() = 0;
   /// What an earlier relay of the session gave to `save_queues`.
   virtual std::vector<history::BrokerQueue> earlier_queues() = 0;
-  virtual void save_queues(std::vector<history::BrokerQueue> queues) = 0;
+  virtual void save_queues(const std::vector<history::BrokerQueue>& queues) = 0;
   virtual std::optional<history::Bookmark> bookmark_on(const RawPort& port) = 0;
 };
 

@@ -86,7 +86,7 @@ class SessionPublisher final : public Relay {
   std::vector<history::BrokerQueue> earlier_queues() override;
   history::PortCount all_saved_earlier() override;
   std::optional<history::Bookmark> bookmark_on(const RawPort& port) override;
-  void save_queues(std::vector<history::BrokerQueue> queues) override;
+  void save_queues(const std::vector<history::BrokerQueue>& queues) override;
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override;
   std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override;
   [[nodiscard]] std::uint64_t saved() const override;
@@ -205,8 +205,8 @@ class SessionPublisher final : public Relay {
   /// In the order of their handles, without those that are removed.
   protocol::Ports find_routes(Hub& successor) const;
   void forget_removed_seats(Hub& successor);
-  bool close_by(const protocol::GenerationEnd& change);
-  void settle_by(const protocol::GenerationEnd& change);
+  bool close_by(const protocol::GenerationEnded& change);
+  void settle_by(const protocol::GenerationEnded& change);
   void move_lanes(Hub& successor, const protocol::Ports& found);
 
   template <class Work>

@@ -60,13 +60,14 @@ class Coordinator {
   struct Shard {
     std::unique_ptr<LeaderLink> link;  // Once it has been called.
     bool has_greeted = false;
+    bool owes_greeting = false;  // Its new leader has yet to give its status.
     bool queued = false;
     bool asked = false;
     std::string refusal;
     std::optional<protocol::ShardStatus> greeting;  // Kept until the stop begins.
     Instant greeted_at;
 
-    [[nodiscard]] bool has_leader() const { return link && link->leader() != nullptr; }
+    [[nodiscard]] bool has_leader() const { return link && link->leader() != nullptr && !owes_greeting; }
     [[nodiscard]] bool is_out_of_reach() const { return !link || link->searching(); }
   };
 
@@ -83,8 +84,14 @@ class Coordinator {
                             .pings = false,
                             .between_calls = between_calls_per_shard * shards_.size(),
                             .limits = &limits_},
-        LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
-                             .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+        LeaderLink::Handlers{
+            .connected = [this, shard](const auto& /*leadership*/) { ask_for_greeting(shard); },
+            .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
+  }
+
+  void ask_for_greeting(ShardId shard) {
+    shards_[shard].owes_greeting = true;
+    shards_[shard].link->send(protocol::GetStatus{});
   }
 
   /// No tag is proposed until every leader has had its chance to answer. Otherwise the first would reach the
@@ -128,11 +135,14 @@ class Coordinator {
   }
 
   void on_reply(ShardId shard, const protocol::Reply& reply) {
+    const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+    if (status != nullptr && !status->serving) return shards_[shard].link->reconnect({});
+    if (status != nullptr && std::exchange(shards_[shard].owes_greeting, false))
+      return on_connected(shard, *status);
     shards_[shard].asked = false;
     requests_.finish(shard);
     if (const auto* refused = std::get_if<protocol::Refused>(&reply))
       shards_[shard].refusal = refused->reason;
-    const auto* status = std::get_if<protocol::ShardStatus>(&reply);
     if (status == nullptr || !tally_ || finished_) return;
     shards_[shard].refusal.clear();
     tally_->answered(shard, *status);

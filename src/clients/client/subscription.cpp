@@ -257,7 +257,7 @@ class ShardSubscription final : public PiecemealSubscription {
         lane.lost_at = lane.lost_at.value_or(steady_now());
       }
     });
-    const protocol::GenerationEnd end = latest.end_of(generation_, {});
+    const protocol::GenerationEnded end = latest.end_of(generation_, {});
     if (!options_.durable.empty()) {
       const protocol::Ports found = find_again(latest, protocol::FindSubscriber{options_.durable});
       const std::vector<Index> starts = latest.end_of(latest.topology().generation - 1, {}).next_starts;
@@ -293,7 +293,7 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   /// Returns false if the user must read first.
-  bool read_to_the_end(Hub& latest, ShardFeed& lane, const protocol::GenerationEnd& end) {
+  bool read_to_the_end(Hub& latest, ShardFeed& lane, const protocol::GenerationEnded& end) {
     if (!lane.received || lane.received == protocol::earliest_cursor) return true;
     if (options_.seat && lane.at_stop < end.stop) throw ClientError(outdated_client);
     while (lane.at_stop < end.stop ||

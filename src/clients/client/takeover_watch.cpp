@@ -41,7 +41,7 @@ void TakeoverWatch::ask(NodeId node) {
   const auto answered = [this, node, asked_at = boot_time()](ByteView frame) {
     const auto question = questions_.extract(node);
     const auto reply = from_bytes<protocol::Reply>(frame);
-    const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+    const auto* status = std::get_if<protocol::Leadership>(&reply);
     if (status == nullptr) return;
     for (const auto& [owner, listener] : listeners_) listener(node, *status, asked_at);
   };

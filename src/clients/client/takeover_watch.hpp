@@ -15,7 +15,7 @@ class Tunnels;
 class TakeoverWatch {
  public:
   /// `asked_at` is a boot time.
-  using Listener = std::function<void(NodeId leader, const protocol::ShardStatus& status, Duration asked_at)>;
+  using Listener = std::function<void(NodeId leader, const protocol::Leadership& status, Duration asked_at)>;
 
   TakeoverWatch(boost::asio::io_context& io, Tunnels& tunnels, ShardId shard, bool is_realtime)
       : tunnels_(tunnels), shard_(shard), is_realtime_(is_realtime), alarm_(io, [this] { review(); }) {}

@@ -27,7 +27,7 @@ class ShardFeed {
   void open();
   [[nodiscard]] std::vector<history::BrokerQueue> earlier_queues() const { return relay_->earlier_queues(); }
   [[nodiscard]] bool was_used_earlier() const;
-  void save_queues(std::vector<history::BrokerQueue> queues) { relay_->save_queues(std::move(queues)); }
+  void save_queues(const std::vector<history::BrokerQueue>& queues) { relay_->save_queues(queues); }
   /// Waits for nothing. Throws if an earlier call has shown that a later bridge has the session.
   void check_in();
   void await_leader();

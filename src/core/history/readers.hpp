@@ -5,17 +5,12 @@
 
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/cursor.hpp"
 #include "tagwarden/message_gap.hpp"
 
 namespace tw::history {
 
-/// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
-struct Cursor {
-  Index index = 1;
-  std::uint32_t taken = 0;
-  friend auto operator<=>(Cursor, Cursor) = default;
-};
+using tw::Cursor;
 
 struct ReaderId {
   enum class Kind : std::uint8_t { link, subscriber, sink };

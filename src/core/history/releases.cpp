@@ -9,7 +9,7 @@
 #include <set>
 
 #include "base/format_version.hpp"
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 // A file is one block. It starts with a Front, followed by varints: zero introduces a Heading, and any other
 // is one more than the zigzag distance from the previous federate.

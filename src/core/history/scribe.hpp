@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::history {
 

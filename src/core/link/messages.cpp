@@ -1,11 +1,11 @@
 #include "link/messages.hpp"
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::link {
 
-using history::append_varint;
-using history::take_varint;
+using append_varint;
+using take_varint;
 
 namespace {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::skew {
 namespace {

@@ -1,6 +1,6 @@
 #include "courier/line.hpp"
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::net {
 namespace {
@@ -57,14 +57,14 @@ void Line::set_receipt(std::uint64_t through, Duration send_by) {
 void Line::send_receipt() {
   if (!std::exchange(receipt_is_new_, false)) return;
   receipt_due_ = forever;
-  std::array<std::uint8_t, history::max_varint_bytes> number{};
+  std::array<std::uint8_t, max_varint_bytes> number{};
   outbound_.push({}, nullptr);
-  outbound_.push({number.data(), history::put_varint(number.data(), own_receipt_)}, nullptr);
+  outbound_.push({number.data(), put_varint(number.data(), own_receipt_)}, nullptr);
 }
 
 bool Line::take_receipt(ByteView frame) {
   if (!std::exchange(receipt_is_next_, frame.empty())) return frame.empty();
-  receipt_ = std::max(receipt_, history::take_varint(frame));
+  receipt_ = std::max(receipt_, take_varint(frame));
   return true;
 }
 

@@ -1,12 +1,12 @@
 #include "courier/packet.hpp"
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::net {
 namespace {
 
-using history::append_varint;
-using history::take_varint;
+using append_varint;
+using take_varint;
 using std::chrono::microseconds;
 
 constexpr unsigned urgency_bits = 3;

@@ -1,6 +1,6 @@
 #include "courier/tick.hpp"
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::net {
 namespace {
@@ -15,9 +15,9 @@ constexpr std::uint64_t greatest_offset = std::uint64_t{1} << 55U;
 /// No range lies further out, since a lane takes no bytes from there.
 constexpr std::uint64_t longest_step = (std::uint64_t{1} << 28U) - 1;
 
-constexpr std::size_t longest_tick_head = 1 + 3 * history::varint_bytes(latest_microsecond) +
-                                          history::varint_bytes(greatest_offset) +
-                                          2 * max_early_ranges * history::varint_bytes(longest_step);
+constexpr std::size_t longest_tick_head = 1 + 3 * varint_bytes(latest_microsecond) +
+                                          varint_bytes(greatest_offset) +
+                                          2 * max_early_ranges * varint_bytes(longest_step);
 static_assert(longest_tick_head + max_chunk_head_bytes + max_piece_bytes <= max_tick_bytes);
 
 }  // namespace
@@ -28,24 +28,24 @@ void pack(Bytes& out, const TickHead& head) {
       static_cast<std::uint8_t>((head.wants_ack ? tick_wants_ack : 0) | (head.asks ? tick_asks : 0) |
                                 (head.is_fresh ? tick_is_fresh : 0) | head.early.size() << early_count_shift);
   for (const Duration time : {head.stamp, head.heard, head.since_heard})
-    at = history::put_varint(at, std::chrono::floor<std::chrono::microseconds>(time).count());
-  at = history::put_varint(at, head.received);
+    at = put_varint(at, std::chrono::floor<std::chrono::microseconds>(time).count());
+  at = put_varint(at, head.received);
   std::uint64_t before = head.received;
   for (const Range& range : head.early) {
-    at = history::put_varint(at, range.begin - std::exchange(before, range.end));
-    at = history::put_varint(at, range.end - range.begin);
+    at = put_varint(at, range.begin - std::exchange(before, range.end));
+    at = put_varint(at, range.end - range.begin);
   }
   out.resize(static_cast<std::size_t>(at - out.data()));
 }
 
 void pack_piece_head(Bytes& out, Range piece) {
-  history::append_varint(out, piece.begin);
-  history::append_varint(out, piece.end - piece.begin);
+  append_varint(out, piece.begin);
+  append_varint(out, piece.end - piece.begin);
 }
 
 std::size_t packed_size(Range piece) {
   const std::size_t size = piece.end - piece.begin;
-  return history::varint_bytes(piece.begin) + history::varint_bytes(size) + size;
+  return varint_bytes(piece.begin) + varint_bytes(size) + size;
 }
 
 TickHead unpack_tick_head(ByteView& tick) {
@@ -67,7 +67,7 @@ TickHead unpack_tick_head(ByteView& tick) {
 
 Chunk unpack_piece(ByteView& tick) {
   const std::uint64_t offset = take_at_most(tick, greatest_offset, "offset");
-  const std::uint64_t size = history::take_varint(tick);
+  const std::uint64_t size = take_varint(tick);
   return {.offset = offset, .bytes = take(tick, size)};
 }
 

@@ -95,7 +95,7 @@ class CallBatch {
     using boost::mp11::mp_find;
     return protocol::is_of_kind(frame, protocol::readings_kind) ||
            protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::TellCommands>::value) ||
-           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::GetStatus>::value);
+           protocol::is_of_kind(frame, mp_find<protocol::Request, protocol::Ping>::value);
   }
 
   std::vector<Word> words_;

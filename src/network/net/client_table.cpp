@@ -43,6 +43,7 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
   if (const auto objection = objection_to_client(connections_.size(), max_clients, who, trusted, ration))
     return reject(std::move(stream), *objection);
   const Id id = ++last_id_;
+  const std::uint32_t version = stream.version;
   stream.reader.set_limit(trusted ? protocol::max_request_bytes : protocol::max_untrusted_request_bytes);
   Connection::Handlers handlers{
       .frame = [id, on_frame = std::move(on_frame)](ByteView frame) { on_frame(id, frame); },
@@ -56,7 +57,7 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
   connections_[id]->ration(std::move(ration));
   // A new client goes by this time. If it shares our host, it cannot see that the clock is wrong.
   const auto lead = tells_ == Tells::time_of_peers ? station_.lead_over_peers() : Duration{};
-  protocol::Welcome welcome = station_.welcome();
+  protocol::Welcome welcome = station_.welcome(version);
   welcome.now -= lead.value_or(Duration{});
   welcome.correction -= lead.value_or(Duration{});
   welcome.is_unconfirmed = !lead;

@@ -23,7 +23,8 @@ struct Stream {
   Tcp::socket socket;
   framing::FrameReader reader;
   std::unique_ptr<trust::Session> session;  // Null on a node without certificates.
-  Seat seat;                                // Of a call that the node has taken.
+  Seat seat;                                // Of a call that the node has taken,
+  std::uint32_t version = 0;                // and the version of the protocol that it is to have.
 
   /// Who is at the other end, if that has been proved.
   [[nodiscard]] const trust::Peer* peer() const { return session ? session->peer().get() : nullptr; }

@@ -32,7 +32,7 @@ constexpr Duration silence_at_finish = 300ms;
 
 constexpr std::uint8_t await_takeover_kind =
     boost::mp11::mp_find<protocol::Request, protocol::AwaitTakeover>::value;
-constexpr std::uint8_t status_kind = boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value;
+constexpr std::uint8_t leadership_kind = boost::mp11::mp_find<protocol::Reply, protocol::Leadership>::value;
 
 /// Each of a courier's lanes may hold part of one request, and a client's lines together get as much.
 constexpr std::size_t most_unread_requests = 8;
@@ -182,6 +182,7 @@ void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr
   client.share = std::move(share);
   client.largest_datagram = largest_datagram_beside(stream.socket);
   stream.reader.set_limit(Tunnel::max_stream_packet_bytes);
+  const std::uint32_t version = stream.version;
   const auto on_packet = [this, &client](ByteView packet) {
     receive(client, [&] {
       client.tunnel.on_stream_packet(packet, monotonic(), [this, &client](CallHead head, ByteView body) {
@@ -193,7 +194,7 @@ void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr
   client.connection = Connection::open(
       loop_, std::move(stream),
       {on_packet, std::bind_front(&EdgeThread::on_connection_closed, this, std::ref(client))});
-  client.connection->send(to_bytes(protocol::HelloReply{station_.welcome()}));
+  client.connection->send(to_bytes(protocol::HelloReply{station_.welcome(version)}));
   client.connection->send(to_bytes(offer));
 }
 
@@ -444,8 +445,8 @@ void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
 }
 
 void EdgeThread::note_time(ByteView reply) {
-  if (reply.front() != status_kind) return;
-  const auto status = from_bytes<protocol::ShardStatus>(reply.subspan(1));
+  if (reply.front() != leadership_kind) return;
+  const auto status = from_bytes<protocol::Leadership>(reply.subspan(1));
   if (status.serving) clock_.hear(status.now, monotonic());
 }
 

@@ -192,7 +192,10 @@ void Listener::make_room() {
 
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
-  std::optional<std::string> objection = objection_to(frame, stream.peer());
+  const auto greeting = protocol::read_hello(frame, station_.versions, station_.levels);
+  const auto* hello = std::get_if<protocol::Hello>(&greeting);
+  std::optional<std::string> objection =
+      hello != nullptr ? objection_to(*hello, stream.peer()) : std::get<protocol::Rejection>(greeting).reason;
   if (!objection && !station_.credentials) {
     if (const trust::LocalUser user = trust::user_behind(trust::Ends{stream.socket}); !user.is_trusted()) {
       if (!user.id) return forget(call);
@@ -200,15 +203,15 @@ void Listener::on_hello(Calls::iterator call, ByteView frame) {
     }
   }
   if (!objection) {
-    const auto hello = from_bytes<protocol::Hello>(frame);
-    stream.seat = seat_for(hello, stream.peer());
+    stream.version = station_.versions.shared_with(hello->versions).value();
+    stream.seat = seat_for(*hello, stream.peer());
     if (!stream.seat) {
       const std::string reason = "the node's limit of open files leaves no room for another such connection";
       reject(std::move(stream), reason);
       report(call, reason);
       return forget(call);
     }
-    objection = route_(hello, stream);
+    objection = route_(*hello, stream);
   }
   if (!objection) return forget(call);
   reject(std::move(stream), *objection);
@@ -240,22 +243,8 @@ void Listener::forget(Calls::iterator call) {
   calls_.erase(call);
 }
 
-std::optional<std::string> Listener::objection_to(ByteView frame, const trust::Peer* caller) const {
-  protocol::Hello hello;
-  try {
-    ByteView front = frame;
-    decode(front, hello.magic);
-    decode(front, hello.version);
-    if (hello.magic != protocol::magic) return "the caller does not speak Tagwarden's protocol";
-    if (hello.version != protocol::version) {
-      return fmt::format("the caller speaks protocol version {} and the node version {}", hello.version,
-                         protocol::version);
-    }
-    hello = from_bytes<protocol::Hello>(frame);
-  } catch (const DecodeError& error) {
-    return fmt::format("the caller's greeting is malformed: {}", error.what());
-  }
-
+std::optional<std::string> Listener::objection_to(const protocol::Hello& hello,
+                                                  const trust::Peer* caller) const {
   const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose);
   if ((peer || hello.federation) && hello.federation != station_.federation) {
     return fmt::format(

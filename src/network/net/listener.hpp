@@ -50,7 +50,8 @@ class Listener {
   void ask_for_round();
   void make_room();
   void on_hello(Calls::iterator call, ByteView frame);
-  [[nodiscard]] std::optional<std::string> objection_to(ByteView frame, const trust::Peer* caller) const;
+  [[nodiscard]] std::optional<std::string> objection_to(const protocol::Hello& hello,
+                                                        const trust::Peer* caller) const;
   Seat seat_for(const protocol::Hello& hello, const trust::Peer* caller);
   void report(Calls::iterator call, const std::string& reason);
   void turn_away(Calls::iterator call, const std::string& reason);

@@ -139,7 +139,9 @@ void PeerLink::greet(Stream stream) {
   lacked_socket_ = false;
   greeted_at_ = station_.now();
   attempt_->greet(to_bytes(
-      protocol::Hello{.federation = station_.federation,
+      protocol::Hello{.versions = station_.versions,
+                      .levels = station_.levels,
+                      .federation = station_.federation,
                       .purpose = protocol::PeerPurpose{station_.plan, self_, peer_, station_.arithmetic}}));
 }
 
@@ -148,8 +150,9 @@ void PeerLink::answer(Stream stream) {
   if (phase_ == Phase::greeting && self_ < peer_ && !std::exchange(turned_away_, true)) return;
   end_attempt();
   phase_ = Phase::answering;
+  const std::uint32_t version = stream.version;
   begin_attempt(std::move(stream));
-  attempt_->greet(to_bytes(protocol::HelloReply{station_.welcome()}));
+  attempt_->greet(to_bytes(protocol::HelloReply{station_.welcome(version)}));
 }
 
 void PeerLink::begin_attempt(Stream stream) {

@@ -10,7 +10,7 @@ namespace tw::net {
 class SharedPing {
  public:
   static ByteView request() {
-    static const Bytes bytes = to_bytes(protocol::Request{protocol::GetStatus{.brief = true}});
+    static const Bytes bytes = to_bytes(protocol::Request{protocol::Ping{}});
     return bytes;
   }
 

@@ -36,13 +36,15 @@ struct Station {
   std::function<void()> met_unknown_node = [] {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;
+  protocol::Range versions = protocol::versions;
+  protocol::Range levels = protocol::levels;
 
   /// Before any connection is made. From then on all are encrypted, and both ends prove who they are.
   void secure_with(std::shared_ptr<trust::Credentials> own);
 
-  [[nodiscard]] protocol::Welcome welcome() const {
+  [[nodiscard]] protocol::Welcome welcome(std::uint32_t version) const {
     const Duration ahead = correction();
-    return {federation, plan, node, origin, now() + ahead, generation, ahead};
+    return {version, levels, federation, plan, node, origin, now() + ahead, generation, ahead};
   }
   [[nodiscard]] NodeSpec spec_of(NodeId any) const { return nodes.get()->cluster().nodes.at(any); }
   /// "node berth (10.0.0.2:7400)"

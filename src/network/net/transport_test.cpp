@@ -310,7 +310,7 @@ TEST_F(Network, AnOversizedFrameFromAPeerEndsItsConnection) {
 
 TEST_F(Network, StrangersAreTurnedAway) {
   const Tcp::socket browser = call(0, copy_of(view("GET / HTTP/1.1\r\n\r\n")));
-  Tcp::socket newer = call(0, framed(protocol::Hello{.version = 99}));
+  Tcp::socket newer = call(0, framed(protocol::Hello{.versions = {99, 99}}));
   EXPECT_THAT(std::get<protocol::Rejection>(reply_on(newer)).reason, HasSubstr("version 99"));
   Tcp::socket outsider =
       call(0, framed(protocol::Hello{.federation = 42, .purpose = protocol::PeerPurpose{7, {9, 0}, {0, 0}}}));

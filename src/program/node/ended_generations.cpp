@@ -42,9 +42,12 @@ std::optional<protocol::Answer> EndedGenerations::answer(const protocol::Questio
                                                          const trust::Peer* peer) {
   if (const auto* asked = std::get_if<protocol::GetGenerationEnd>(&question)) {
     const protocol::GenerationEnd& end = open(asked->generation).end;
-    const auto its =
-        std::ranges::equal_range(end.sessions, asked->session, {}, &protocol::GenerationEnd::Session::name);
-    return protocol::GenerationEnd{end.stop, end.logs, end.next_starts, {its.begin(), its.end()}};
+    protocol::GenerationEnded told{.stop = end.stop, .next_starts = end.next_starts};
+    for (const protocol::GenerationEnd::Log& log : end.logs) told.logs.push_back({log.term, log.last});
+    for (const protocol::GenerationEnd::Session& session :
+         std::ranges::equal_range(end.sessions, asked->session, {}, &protocol::GenerationEnd::Session::name))
+      told.sessions.push_back({session.shard, session.saved, session.holder});
+    return told;
   }
   if (const auto* asked = std::get_if<protocol::FindEndedPorts>(&question)) {
     auto& directory = names_of(open(asked->generation)).directory;

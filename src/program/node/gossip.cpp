@@ -157,7 +157,11 @@ protocol::NodeChanges Gossip::changes_since(std::uint64_t digest) const {
   for (const NodeId node : changed) {
     if (node < nodes.size()) changes.nodes.push_back({node, entry_of(nodes[node])});
   }
-  changes.shards = known_.list.shards;
+  for (const ShardHomes& shard : known_.list.shards) {
+    std::vector<NodeId> spares = shard.spares;
+    spares.insert(spares.end(), shard.former.begin(), shard.former.end());
+    changes.shards.push_back({shard.shard, shard.homes, std::move(spares)});
+  }
   return changes;
 }
 

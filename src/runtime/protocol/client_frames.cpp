@@ -16,9 +16,4 @@ std::uint64_t hash_of(const ItemView& item, std::optional<std::uint64_t> positio
 
 std::uint64_t numbers_through(std::uint64_t last) { return last == 0 ? 0 : XXH3_64bits(&last, sizeof last); }
 
-history::ItemsDigest digest_of(Mark mark) {
-  // In a run of numbers without a gap, all terms but the last cancel.
-  return {mark.hash, mark.hash, mark.number, numbers_through(mark.number) - numbers_through(mark.number - 1)};
-}
-
 }  // namespace tw::protocol

@@ -1,11 +1,11 @@
 #pragma once
 
 // The two frames that carry hundreds of thousands of messages a second, written and read in place. Their
-// bytes are those of the structs in client_messages.hpp.
+// bytes are those of the structs in frozen/.
 
 #include <boost/mp11/algorithm.hpp>
 
-#include "protocol/client_messages.hpp"
+#include "protocol/frozen/kinds.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::protocol {
@@ -67,21 +67,10 @@ inline ItemView take_item(ByteView& in) {
 /// change may alter it.
 std::uint64_t hash_of(const ItemView& item, std::optional<std::uint64_t> position);
 
-history::ItemsDigest digest_of(Mark mark);
-
 /// What the digests' `numbers` add up to, if they are those from 1 to `last`.
 std::uint64_t numbers_through(std::uint64_t last);
 
-inline history::PortCount count_of(const ItemView& item) {
-  const bool is_message = item.payload || item.tag;
-  return {.federate = item.federate,
-          .items = 1,
-          .digest = item.mark ? std::optional{digest_of(*item.mark)} : std::nullopt,
-          .messages = is_message ? 1U : 0U,
-          .declarations = is_message ? 0U : 1U};
-}
-
-inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;
+inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<ClientReply, Messages>::value;
 
 /// A Message whose payload stays in the frame.
 struct MessageView {

@@ -1,8 +1,9 @@
 #pragma once
 
-// What a client and one shard say to each other. A frame is one encoded Request or Reply.
-// Federates and channels are numbered as in the shard's ShardSpec.
+// All that is said to one shard: the clients' frozen messages, and then the operators'. A frame is one
+// encoded Request or Reply. Federates and channels are numbered as in the shard's ShardSpec.
 
+#include <boost/mp11/list.hpp>
 #include <optional>
 #include <string>
 #include <variant>
@@ -12,145 +13,13 @@
 #include "protocol/backup.hpp"
 #include "protocol/explanation.hpp"
 #include "protocol/fleet.hpp"
+#include "protocol/frozen/kinds.hpp"
 #include "protocol/mend.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
-#include "tagwarden/client_seat.hpp"
 
 namespace tw::protocol {
-
-using history::Cursor;
-
-/// A port for which a publisher holds items that are not saved.
-struct Unsaved {
-  std::uint32_t federate = 0;
-  std::uint64_t last = 0;  // The number of the last.
-};
-
-/// Starts or resumes publishing under a name. An older connection with that name is refused from then on.
-struct OpenSession {
-  std::string name;
-  std::uint64_t holder = 0;  // Random for each publisher.
-  bool resuming = false;     // It has held the session before. It is refused if another has held it since.
-  // These two are zero for a session that has no home. See history::Session.
-  std::uint64_t epoch = 0;
-  std::uint64_t birth = 0;       // Zero at the home itself, which gives it.
-  std::vector<Unsaved> unsaved;  // A full shard takes what comes before an item that it waits for.
-};
-
-/// For a session's home, before a publisher first opens it. The answer is an Epoch. Asking changes nothing,
-/// so a question that comes late evicts nobody.
-struct GetEpoch {
-  std::string name;
-};
-
-/// For a session's home, within the open session: its holder means to use those shards.
-struct ListShards {
-  std::vector<ShardId> shards;
-};
-
-/// Such a name is made up by a publisher, and nobody opens the session once that is gone.
-inline bool is_nameless(std::string_view session) { return session.size() == 33 && session.front() == '~'; }
-
-/// A spool makes up such names too. Their sessions have no home, and last until the spool closes them.
-inline constexpr std::string_view spool_prefix = "spool~";
-inline bool is_of_spool(std::string_view session) {
-  return session.size() == spool_prefix.size() + 32 && session.starts_with(spool_prefix);
-}
-
-/// What an item adds to its port's digest, if a later publisher may send it again.
-struct Mark {
-  std::uint64_t hash = 0;
-  std::uint64_t number = 0;  // The publisher's, which counts across shards.
-};
-
-/// Its device's number for a message.
-struct Numbered {
-  std::uint64_t topic = 0;  // As in history::Sequence.
-  std::uint64_t number = 0;
-};
-
-/// For another system's message to a stamped port. One that would get a later stamp, or whose id the port
-/// knows, is left out, and keeps its place.
-struct Relayed {
-  std::optional<Time> last_stamp;
-  std::optional<history::MessageId> id;
-  std::uint32_t pinned_ids = 0;  // As in history::SavedId.
-  bool may_be_pinned = true;     // Otherwise only the port's latest ids can make it a repeat.
-  std::uint64_t sender = 0;      // As in history::SavedId.
-  std::optional<Numbered> numbered;
-};
-
-/// For a sign-on or sign-off, or any item to a seat. Other items are spared these bytes.
-struct OfTenure {
-  std::optional<Sign> sign;    // Such an item has no payload, tag or progress.
-  std::optional<Time> tenure;  // For a seat's port: when its holder signed on.
-  std::optional<Mark> mark;
-};
-
-struct Unmarked {};
-using ItemMark = std::variant<Unmarked, Mark, Relayed, OfTenure>;
-
-/// One with no payload, progress or sign keeps the place of a refused item, and has a tag if that was a
-/// message.
-struct PublishItem {
-  std::uint32_t federate = 0;  // An ingress port.
-  std::optional<Bytes> payload;
-  std::optional<Tag> tag;       // The payload's, if the client tags.
-  std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
-  ItemMark mark;
-};
-
-/// Items are numbered from 1 within the session. One that is already saved is passed over.
-struct Publish {
-  std::uint64_t first_number = 0;
-  std::uint32_t count = 0;
-  Bytes items;  // That many encoded PublishItems, which client_frames.hpp reads in place.
-  /// The federation's time, at the latest. A message that takes longer than its port's `stale_after` from
-  /// then to its stamp is refused for the time being, so that its publisher can drop it.
-  Time sent_at = forever;
-};
-
-/// Follows the OpenSession of a nameless session without waiting for the answer, so that a takeover costs its
-/// messages one round trip less. The publisher still sends them again after the answer.
-///
-/// It is ignored unless that was the session's first opening under the leader of that term. A connection that
-/// was given up may deliver late, when the publisher has put other items in those places.
-struct Resend {
-  Term term = 0;
-  Publish unsaved;
-};
-
-/// Forgets the session, so its name starts again from 1.
-struct CloseSession {};
-
-enum class Start : std::uint8_t { now, earliest };
-
-/// Stands for the oldest message that is kept, while a leader is still asking the other copies for it.
-inline constexpr Cursor earliest_cursor{.index = 0};
-
-/// Names a tenure of a seat.
-struct Ticket {
-  std::string pool;
-  std::string holder;
-  Tag since;
-};
-
-/// One for each connection. A durable subscriber gives its name and no channels.
-struct Subscribe {
-  std::vector<std::uint32_t> channels;
-  std::string durable;
-  std::optional<Cursor> cursor;  // From an earlier subscription to the same channels.
-  Start start = Start::now;      // Used with neither a cursor nor a durable name.
-  std::optional<Ticket> ticket;  // The channels are that seat's, and only that tenure's messages are wanted.
-  bool packed = false;           // They come in the Commands frames of seat_frames.hpp.
-};
-
-/// A durable subscriber needs nothing before the cursor any more.
-struct Acknowledge {
-  Cursor cursor;
-};
 
 /// Any copy answers with a ShardStatus.
 struct GetStatus {
@@ -168,15 +37,6 @@ struct StopAt {
   Tag tag;
   bool or_later = false;     // If the shard has passed it, it stops where it is.
   std::uint64_t number = 1;  // As in history::Stops. A shard that is at another ignores the request.
-};
-
-/// How a stop ended, from the worst to the best. Nothing saved is lost in any.
-enum class Ending : std::uint8_t {
-  called_off,      // A shard that had to agree did not, so the federation goes on.
-  outage,          // The nodes exited all the same, and timers catch up at the next start.
-  suspended,       // It took place, with work left.
-  awaits_clients,  // All work that is left waits for the progress of clients that tag.
-  complete,
 };
 
 /// Has the decider log that the stop took place, before any node is told to exit. Send it only once each
@@ -197,12 +57,6 @@ struct Release {
   std::uint32_t federate = 0;
 };
 
-/// Asks how far some ingress ports have got, within an open session. The answer waits for a commit.
-struct GetProgress {
-  std::vector<std::uint32_t> federates;
-  std::vector<history::BrokerQueue> queues;  // If there are any, that commit saves them with the session.
-};
-
 /// Signs ingress ports off in their clients' stead. The answer is Tenures, for each that has not ended.
 struct ForceOff {
   std::vector<std::uint32_t> federates;
@@ -211,117 +65,17 @@ struct ForceOff {
   std::vector<std::string> forced_elsewhere;  // Nor may these holders.
 };
 
-/// Within an open session, which alone may then publish to the seat. The answer is SeatTaken.
-struct TakeSeat {
-  std::string pool;
-  std::string holder;
-  /// From a publisher that replays: when the holder's last tenure there that it has signed off began. If its
-  /// session has signed off a later one, it is told of that one, and none begins.
-  std::optional<Time> replayed_through;
-  /// And when the last that it has been given began. Its session may have used a later one, and lost it.
-  Time given_through = Time::min();
-};
-
-/// The answer is a brief ShardStatus, as soon as this copy serves or is about to.
-struct AwaitTakeover {};
-
-/// The answer is a brief ShardStatus. A copy that is about to serve holds that back until it does, and the
-/// later requests too. If it gives up, it drops them and says NotLeader.
-struct AwaitServing {};
-
-/// Asks a follower to pass all later frames to the leader and back. It says NotLeader once it no longer can.
-struct PassOn {};
-
 /// For the shard that decides stops. It logs the `wanted` list if that is the next version. The answer is the
 /// NodeList that is then committed.
 struct EditNodes {
   std::optional<NodeList> wanted;
 };
 
+/// A kind is its position, so a new one goes at the end of each list.
 using Request =
-    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
-                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
-                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
-                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog, Resend,
-                 AwaitTakeover, FindSeats, Mend, TellCommands, TellMisfit>;
-
-/// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
-struct NotLeader {
-  NodeId leader = none;
-};
-
-struct SessionOpened {
-  std::uint64_t saved = 0;
-  std::vector<history::PortCount> ports;  // How those are divided. Empty for a nameless session.
-  std::uint64_t birth = 0;
-  std::vector<ShardId> shards;  // From its home.
-  bool all_listed = true;       // Otherwise an earlier format may have saved it on other shards too.
-  std::vector<history::BrokerQueue> queues;
-};
-
-struct Epoch {
-  std::uint64_t holders = 0;  // Zero if the session has none.
-  Time now{};
-};
-
-struct ShardsListed {
-  std::vector<ShardId> shards;
-};
-
-struct Saved {
-  std::uint64_t through = 0;
-  Tag last_tag;  // Of the last message that this Publish added, if it added one.
-  // The relayed ones that it left out.
-  std::uint32_t expired = 0;
-  std::uint32_t repeated = 0;
-};
-
-struct SessionClosed {};
-
-/// The request was not carried out. For a Publish, item `number` and all after it are not saved, and the
-/// connection takes no more until the session is opened again.
-struct Refused {
-  std::uint64_t number = 0;
-  bool temporary = false;  // Such as a full quota or a stop: the same item may be sent again later.
-  std::string reason;
-};
-
-/// Comes before the Refused of a Publish that has further faulty items, and lists them from that one on. So a
-/// publisher that skips such items need not open its session again for each.
-struct Refusals {
-  std::vector<Refused> items;
-};
-
-struct Subscribed {
-  Cursor cursor;
-};
-
-struct Message {
-  std::uint32_t channel = 0;
-  Tag tag;
-  Bytes payload;
-  Cursor after;  // Resume here to get what follows this message.
-};
-
-/// Also sent empty a few times a second, so that silence means a lost leader.
-struct Messages {
-  std::vector<Message> messages;
-  Cursor after;
-  std::optional<Tag>
-      at_stop;  // The shard has reached this stop, and has nothing more to send as things stand.
-};
-
-/// A durable subscriber's messages from `from` up to `after` were dropped. A later one with the same `from`
-/// includes this one.
-struct Skipped {
-  Cursor from;
-  Cursor after;
-  MessageGap lost;
-};
-
-struct Acknowledged {
-  Cursor cursor;
-};
+    boost::mp11::mp_push_back<ClientRequest, GetStatus, StopAt, Release, Explain, ConfirmStatus, ConcludeStop,
+                              ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
+                              GetFleet, Readmit, EditNodes, CutShard, KeepLog, ReadLog, Mend>;
 
 /// A federate that holds an event, and one input that it waits for.
 struct Wait {
@@ -339,13 +93,6 @@ struct NamedTenure {
 struct Tenures {
   std::vector<NamedTenure> tenures;
   std::vector<std::string> barred_holders;
-};
-
-struct SeatTaken {
-  std::optional<Seat> seat;
-  std::string refusal;  // If there is none.
-  bool is_full = false;
-  std::vector<std::uint32_t> tagged_ports;  // Those of its ports that the client tags.
 };
 
 struct PoolStanding {
@@ -435,13 +182,6 @@ struct DecidedStop {
   friend bool operator==(const DecidedStop&, const DecidedStop&) = default;
 };
 
-/// The shard's tags between these times were made in a time that was ahead of its leader's present one.
-struct EarlierLead {
-  Time after{};
-  Time through{};
-  Duration by{};  // `forever` if it is not known.
-};
-
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -522,17 +262,8 @@ struct Explanation {
   FederateStatus federate;
 };
 
-struct PortProgress {
-  std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
-  std::vector<Time> latest;  // And the latest time that it takes just now.
-  std::vector<std::vector<std::uint32_t>> dicts;  // And the nodes of its schema that may not repeat a key.
-  std::vector<std::uint32_t> known_ids;           // And how many of this session's ids it keeps.
-  std::vector<std::vector<history::Sequence>> jumped;  // And its sequences that have had a jump.
-};
-
-using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
-                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList,
-                           ShardCut, LogPiece, SeatsFound, Refusals, Mended, Skipped>;
+using Reply =
+    boost::mp11::mp_push_back<ClientReply, ShardStatus, Explanation, Tenures, SettingsInForce, Proposed,
+                              Decided, Fleet, Readmitted, NodeList, ShardCut, LogPiece, Mended>;
 
 }  // namespace tw::protocol

@@ -1,6 +1,8 @@
-#include "protocol/directory.hpp"
+#include "protocol/frozen/directory.hpp"
 
 #include <algorithm>
+
+#include "tagwarden/codec.hpp"
 
 namespace tw::protocol {
 namespace {
@@ -12,10 +14,10 @@ void require_fit(const Overview& overview, const NodeChanges& changes) {
     if (node.id == count) ++count;
   }
   const auto is_unknown = [count](NodeId node) { return node >= count; };
-  for (const ShardHomes& shard : changes.shards) {
+  for (const NodeChanges::Shard& shard : changes.shards) {
     if (shard.shard >= overview.shards.size() ||
-        shard.homes.size() != overview.shards[shard.shard].copies.size() ||
-        std::ranges::any_of(shard.all(), is_unknown))
+        shard.copies.size() != overview.shards[shard.shard].copies.size() ||
+        std::ranges::any_of(shard.copies, is_unknown) || std::ranges::any_of(shard.spares, is_unknown))
       throw DecodeError("a shard is on no known node");
   }
 }
@@ -28,11 +30,10 @@ void Overview::take(const NodeChanges& changes) {
   nodes_version = changes.version;
   for (const auto& [id, entry] : changes.nodes)
     (id < nodes.size() ? nodes[id] : nodes.emplace_back()) = entry;
-  for (const ShardHomes& moved : changes.shards) {
+  for (const NodeChanges::Shard& moved : changes.shards) {
     ShardEntry& shard = shards[moved.shard];
-    std::ranges::copy(moved.homes, shard.copies.begin());  // A client's other threads may read its size.
+    std::ranges::copy(moved.copies, shard.copies.begin());  // A client's other threads may read its size.
     shard.spares = moved.spares;
-    shard.spares.insert(shard.spares.end(), moved.former.begin(), moved.former.end());
   }
 }
 

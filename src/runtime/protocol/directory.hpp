@@ -1,7 +1,7 @@
 #pragma once
 
-// What a client asks any node, before it knows which shard to talk to. A frame is one encoded Question or
-// Answer, and each question gets one answer, in order.
+// All that a node itself is asked: the clients' frozen questions, and then those of operators and other
+// nodes. A frame is one encoded Question or Answer, and each question gets one answer, in order.
 
 #include <string>
 #include <variant>
@@ -17,31 +17,9 @@
 
 namespace tw::protocol {
 
-/// The answer is an Overview.
-struct Describe {};
-
-/// Each pattern names federates, and all their outputs or one: "gate", "guard[0..9].brake",
-/// "tally[2].charges[40]". The answer is Ports, in the order asked.
-struct FindPorts {
-  std::vector<std::string> patterns;
-  bool only_first = false;  // Of the federates that each pattern names.
-};
-
-/// The answer is Ports, with the outputs that this durable subscriber reads.
-struct FindSubscriber {
-  std::string name;
-};
-
 /// The answer is Federates.
 struct FindFederates {
   std::string pattern;
-};
-
-struct StopOutcome {
-  Tag tag;
-  Ending ending = Ending::suspended;
-
-  [[nodiscard]] bool complete() const { return ending == Ending::complete; }
 };
 
 /// Asks the node to exit after a stop. It first sends Exiting on every directory connection, asked or not,
@@ -78,11 +56,6 @@ struct PageCursor {
 /// old.
 struct GetReading {
   std::vector<PageCursor> incidents;
-};
-
-/// The answer is NodeChanges. Unlike Describe, it does not make the node load the plan.
-struct GetNodeChanges {
-  std::uint64_t digest = 0;  // From the last answer.
 };
 
 /// From one node to another, and the answer too.
@@ -138,29 +111,6 @@ struct HoldRoom {
 
 inline constexpr Duration change_lease = std::chrono::seconds{15};
 
-// These three are about a generation that a change has ended. Only a node that keeps it can answer.
-
-/// The answer is a GenerationEnd, which lists only that session.
-struct GetGenerationEnd {
-  std::uint32_t generation = 0;
-  std::string session;
-};
-
-/// The answer is Ports.
-struct FindEndedPorts {
-  std::uint32_t generation = 0;
-  FindPorts ports;
-  std::string subscriber{};  // In place of `ports`. One that the generation lacked read none.
-};
-
-/// The answer is Messages, whose `at_stop` says that there are no more.
-struct GetMissed {
-  std::uint32_t generation = 0;
-  ShardId shard = 0;
-  std::vector<std::uint32_t> channels;
-  Cursor cursor;
-};
-
 /// The answer is Taken. The reply to the request is then this connection's Download with an empty name.
 struct AskBlackBox {
   Bytes request;  // See black_box/requests.hpp.
@@ -178,76 +128,11 @@ struct Vouch {
   std::vector<ShardId> shards;
 };
 
-using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode,
-                              Download, ForeseeChange, PrepareChange, GetGenerationEnd, FindEndedPorts,
-                              GetMissed, AskBlackBox, MoveDevices, Vouch, HoldRoom>;
-
-struct NodeEntry {
-  std::string name;
-  std::string host;
-  std::uint16_t port = 0;
-  bool retired = false;
-};
-
-struct ShardEntry {
-  std::vector<NodeId> copies;  // Their homes, the leader's first.
-  bool pinned = false;
-  bool realtime = false;
-  std::uint32_t federates = 0;
-  bool has_ingress = false;
-  std::vector<ShardId> senders;  // The other shards that it reads.
-  bool makes_every_tick = false;
-  std::vector<NodeId> spares{};  // The other nodes that its copies may have moved to.
-  std::vector<std::string> pools{};
-};
-
-/// All that has changed since the plan was made. It has only the digest if the asker has the same.
-struct NodeChanges {
-  struct Node {
-    NodeId id = 0;
-    NodeEntry entry;
-  };
-
-  std::uint64_t digest = 0;
-  std::uint64_t version = 0;
-  std::vector<Node> nodes{};  // By id.
-  std::vector<ShardHomes> shards{};
-};
-
-/// The federation's id and origin are in the handshake's Welcome.
-struct Overview {
-  std::string name;
-  std::vector<NodeEntry> nodes;    // By NodeId.
-  std::vector<ShardEntry> shards;  // By ShardId.
-  std::vector<ShardId> session_homes;
-  std::uint64_t nodes_version = 0;  // Of the NodeList.
-
-  /// Ignores those of an earlier list. Throws DecodeError, and has then changed nothing.
-  void take(const NodeChanges& changes);
-};
-
-/// Who may write an output from outside, and who then chooses the tags.
-enum class Ingress : std::uint8_t { no, stamped, client_tags };
-
-struct PortEntry {
-  std::string name;  // "guard[7].brake"; an ingress port goes by its own name alone.
-  ShardId shard = 0;
-  std::uint32_t federate = 0;  // As the shard numbers them.
-  std::uint32_t channel = 0;
-  std::uint32_t schema = 0;  // In Ports::schemas.
-  Ingress ingress = Ingress::no;
-  std::string complete_reader;  // Of an ingress port: a `complete` federate that it feeds, if there is one.
-  Duration stale_after = forever;
-};
-
-struct Ports {
-  std::vector<Schema> schemas;
-  std::vector<PortEntry> ports;
-  std::vector<Facts> facts;      // For each schema. An ingress port may have those of several readers.
-  bool has_all_names = false;    // The node leads the shard that keeps the table of names.
-  std::uint32_t generation = 0;  // Of the plan whose numbers these are.
-};
+/// A kind is its position, so a new one goes at the end of each list.
+using Question =
+    boost::mp11::mp_push_back<ClientQuestion, FindFederates, Exit, GetNode, Drain, Restart, GetReading,
+                              NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange, PrepareChange,
+                              AskBlackBox, MoveDevices, Vouch, HoldRoom>;
 
 struct FederateEntry {
   std::string name;
@@ -257,10 +142,6 @@ struct FederateEntry {
 
 struct Federates {
   std::vector<FederateEntry> federates;
-};
-
-struct Exiting {
-  StopOutcome outcome;
 };
 
 struct CopyStatus {
@@ -298,11 +179,6 @@ struct StoredPlan {
   std::vector<TypeFacts> names{};         // As in folder::ModuleList.
 };
 
-/// The question was malformed or named something that does not exist.
-struct Unknown {
-  std::string reason;
-};
-
 struct Taken {};
 
 struct FilePiece {
@@ -310,7 +186,7 @@ struct FilePiece {
   Bytes bytes;
 };
 
-/// What clients need to carry on after a generation.
+/// What a node stores, to tell clients a GenerationEnded.
 struct GenerationEnd {
   struct Session {
     std::string name;
@@ -332,7 +208,7 @@ struct GenerationEnd {
   std::vector<Session> sessions;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, NodeChanges,
-                            StoredPlan, Taken, FilePiece, GenerationEnd, NodeGossip, Messages>;
+using Answer = boost::mp11::mp_push_back<ClientAnswer, Federates, NodeStatus, Reading, StoredPlan, Taken,
+                                         FilePiece, NodeGossip>;
 
 }  // namespace tw::protocol

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/frozen/publishing.hpp"
+#include "protocol/frozen/seats.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::protocol {
@@ -19,28 +21,6 @@ inline constexpr std::array attendance_names{"forced_off", "refused", "silent",
                                              "connected",  "parked",  "expired"};
 
 inline const char* name_of(Attendance state) { return attendance_names.at(static_cast<std::size_t>(state)); }
-
-/// What a roamer got of one seat's commands. Only it knows when they arrived.
-struct CommandCounts {
-  std::uint64_t fresh = 0;
-  std::uint64_t late = 0;
-  std::uint64_t missing = 0;
-  Duration worst_age{};
-  bool is_stopped = false;  // Its fail-safe is on.
-
-  void add(const CommandCounts& more) {
-    fresh += more.fresh;
-    late += more.late;
-    missing += more.missing;
-    worst_age = std::max(worst_age, more.worst_age);
-    is_stopped = is_stopped || more.is_stopped;
-  }
-};
-
-/// From a seat's holder, a few times a second, within its open session. There is no answer.
-struct TellCommands {
-  CommandCounts since_last;
-};
 
 /// Where a command spent the time from its tag until its vehicle had it.
 struct Stages {
@@ -58,11 +38,12 @@ struct Post {
   Attendance state = Attendance::connected;
   Duration away_for{};  // Unless it is connected.
   std::string forced_by;
-  std::optional<Duration> clock_ahead;    // As its client last said.
-  std::optional<Duration> command_age;    // Of the last message that it was sent.
-  std::optional<CommandCounts> commands;  // As a roamer has reported in the last two seconds.
-  std::optional<Stages> slowest;          // Of those commands.
-  std::string refusal{};                  // If it is refused.
+  std::optional<Duration> clock_ahead;     // As its client last said.
+  std::optional<Duration> command_age;     // Of the last message that it was sent.
+  std::optional<CommandCounts> commands;   // As a roamer has reported in the last two seconds.
+  std::optional<Stages> slowest;           // Of those commands.
+  std::string refusal{};                   // If it is refused.
+  std::optional<ClientVersion> version{};  // Of its client, while it has one.
 };
 
 /// The sum of a shard's posts.
@@ -89,27 +70,6 @@ struct Reader {
 struct Fleet {
   std::vector<Post> posts;
   std::vector<Reader> readers{};
-};
-
-/// A client has found that its type does not fit a port of that federate. The answer is Refused.
-struct TellMisfit {
-  std::uint32_t federate = 0;
-  std::string holder;  // If it has yet to take a seat of that pool.
-  std::string reason;
-};
-
-/// Asks in which of the shard's pools that holder has a seat. The answer waits for a commit.
-struct FindSeats {
-  std::string holder;
-};
-
-struct SeatsFound {
-  std::vector<std::string> pools;
-};
-
-/// How far the client's host is ahead of the federation's time. There is no answer.
-struct TellClock {
-  Duration ahead{};
 };
 
 /// Lets ports, or a holder, sign on again after a ForceOff. The answer is Readmitted.

@@ -3,22 +3,43 @@
 // How every connection to a node's port begins. The caller sends one frame (see framing/frame.hpp) that holds
 // a Hello, and the node answers with one that holds a HelloReply. After a Welcome, the frames are those of
 // the purpose that the Hello named. Where there are certificates, all this is inside TLS, and a client need
-// not wait for the answer before it sends them.
+// not wait for the answer before it sends them. Like all in frozen/, these bytes never change.
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
 #include <variant>
 
+#include "base/format_version.hpp"
 #include "base/ids.hpp"
 #include "model/arithmetic.hpp"
+#include "protocol/frozen/publishing.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::protocol {
 
 inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd', 'n'};
-inline constexpr std::uint32_t version = 6;
+
+struct Range {
+  std::uint32_t newest = 0;  // First, where versions before 7 had their only number.
+  std::uint32_t oldest = 0;
+
+  [[nodiscard]] bool has(std::uint32_t number) const { return oldest <= number && number <= newest; }
+  /// The newest that both have.
+  [[nodiscard]] std::optional<std::uint32_t> shared_with(Range other) const {
+    const std::uint32_t best = std::min(newest, other.newest);
+    return has(best) && other.has(best) ? std::optional{best} : std::nullopt;
+  }
+};
+
+/// Of the clients' protocol. The oldest never rises, since vehicles go on speaking it.
+inline constexpr Range versions{.newest = 7, .oldest = 7};
+/// Of all else that is said to a node, by its peers and by operators' commands.
+inline constexpr Range levels{.newest = format_version, .oldest = format_version};
+
+ClientVersion own_version();
 
 inline constexpr std::size_t max_handshake_bytes = 8192;
 /// The largest frame that a node takes from a client, and from one whose certificate is not an operator's.
@@ -44,15 +65,18 @@ struct DirectoryPurpose {};
 /// A publisher or subscriber calls the node's edge, for all its shards. See courier/tunnel.hpp.
 struct TunnelPurpose {};
 
+/// A node ignores any bytes after it, so that a later version may add some.
 struct Hello {
-  // These two stay first in every version.
   std::array<char, 8> magic = protocol::magic;
-  std::uint32_t version = protocol::version;
+  Range versions = protocol::versions;
+  std::optional<Range> levels;              // A client that says nothing but what is frozen leaves them out.
   std::optional<std::uint64_t> federation;  // A client that has not learnt it yet leaves it out.
-  std::variant<PeerPurpose, ShardPurpose, DirectoryPurpose, TunnelPurpose> purpose;
+  std::variant<ShardPurpose, DirectoryPurpose, TunnelPurpose, PeerPurpose> purpose;
 };
 
 struct Welcome {
+  std::uint32_t version = versions.oldest;  // The newest that both speak.
+  Range levels = protocol::levels;
   std::uint64_t federation = 0;
   std::uint64_t plan = 0;
   NodeId node = 0;
@@ -71,5 +95,8 @@ struct Rejection {
 
 /// Rejection stays first in every version, so that any two versions can say why they will not talk.
 using HelloReply = std::variant<Rejection, Welcome>;
+
+/// Reads a caller's first frame, or says why a node with these ranges cannot serve it.
+std::variant<Rejection, Hello> read_hello(ByteView frame, Range own_versions, Range own_levels);
 
 }  // namespace tw::protocol

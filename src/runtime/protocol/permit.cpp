@@ -73,9 +73,9 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   const auto find = [&](const FindSeats& asked) { return objection_to_holder(asked.holder); };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
-    using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
-                                           GetStatus, AwaitTakeover, AwaitServing, PassOn, TellClock, Resend,
-                                           TellCommands, TellMisfit>;
+    using ForAnyone =
+        boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge, Ping, AwaitTakeover,
+                             AwaitServing, PassOn, TellClock, Resend, TellCommands, TellMisfit>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
@@ -96,16 +96,17 @@ Objection Permit::objection_to_holder(const std::string& as) const {
   return fmt::format("{} may hold a seat as \"{}\", but not under that name", holder, name);
 }
 
-ShardStatus Permit::censor(ShardStatus status) const {
-  if (operates) return status;
-  return {.role = std::move(status.role),
+Leadership Permit::leadership_in(ShardStatus status) const {
+  if (operates && !status.detail.empty()) status.role += ", " + status.detail;
+  return {.serving = status.serving,
           .leader = status.leader,
           .term = status.term,
-          .clock = {.bearing = status.clock.bearing},
           .holders = std::move(status.holders),
           .nodes_version = status.nodes_version,
-          .serving = status.serving,
+          .state = status.serving ? "" : std::move(status.role),
           .now = status.now,
+          .offset = status.clock.bearing.offset.value,
+          .offset_bound = status.clock.bearing.offset.bound,
           .earlier_leads = std::move(status.earlier_leads)};
 }
 

@@ -42,8 +42,8 @@ struct Permit {
   [[nodiscard]] std::optional<std::string> objection_to_holder(const std::string& as) const;
   [[nodiscard]] std::optional<std::string> objection_to_seat(const std::string& pool,
                                                              const std::string& as) const;
-  /// Leaves what any client needs to find the leader, unless this is an operator's.
-  [[nodiscard]] ShardStatus censor(ShardStatus status) const;
+  /// Only an operator is told in detail why a copy does not serve.
+  [[nodiscard]] Leadership leadership_in(ShardStatus status) const;
 };
 
 /// Throws DecodeError, and does so before it spends time on a Publish of too many items.

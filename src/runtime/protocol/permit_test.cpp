@@ -8,12 +8,12 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(Permit, LeavesAClientWhatItNeedsToFindCopiesAndToAgeCommands) {
-  ShardStatus status;
-  status.stored_bytes = 7;
+  ShardStatus status{.role = "halted", .detail = "/data is damaged"};
   status.holders = {0, 4, 2};
   status.earlier_leads = {{.after = 1s, .through = 5s, .by = 3s}};
-  const ShardStatus told = Permit{}.censor(status);
-  EXPECT_EQ(told.stored_bytes, 0);
+  const Leadership told = Permit{}.leadership_in(status);
+  EXPECT_EQ(told.state, "halted");
+  EXPECT_EQ(Permit::unlimited().leadership_in(status).state, "halted, /data is damaged");
   EXPECT_THAT(told.holders, testing::ElementsAre(0, 4, 2));
   EXPECT_THAT(told.earlier_leads, testing::ElementsAre(testing::Field(&EarlierLead::by, 3s)));
 }

@@ -3,7 +3,7 @@
 // The frames of a seat's ticks. They are packed for a radio, written and read in place, and no part of
 // Request or Reply, whose kinds end below theirs.
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::protocol {
@@ -21,16 +21,16 @@ class TagChain {
 
   void put(Bytes& out, Tag tag, bool with_microstep) {
     const std::uint64_t before = std::exchange(last_, static_cast<std::uint64_t>(tag.time.count()));
-    history::append_varint(out, history::zigzag(static_cast<std::int64_t>(last_ - before)));
-    if (with_microstep) history::append_varint(out, tag.microstep);
+    append_varint(out, zigzag(static_cast<std::int64_t>(last_ - before)));
+    if (with_microstep) append_varint(out, tag.microstep);
   }
   Tag take(ByteView& in, bool with_microstep) {
-    last_ += static_cast<std::uint64_t>(history::unzigzag(history::take_varint(in)));
+    last_ += static_cast<std::uint64_t>(unzigzag(take_varint(in)));
     return {Time{static_cast<Time::rep>(last_)}, with_microstep ? take_32_bits(in) : 0};
   }
 
   static std::uint32_t take_32_bits(ByteView& in) {
-    const std::uint64_t number = history::take_varint(in);
+    const std::uint64_t number = take_varint(in);
     if (number > std::numeric_limits<std::uint32_t>::max()) throw DecodeError("a number is too large");
     return static_cast<std::uint32_t>(number);
   }
@@ -55,7 +55,7 @@ class ReadingsWriter {
   /// `tenure` is when the holder signed on.
   ReadingsWriter(Bytes& out, std::uint64_t first_number, Time tenure) : out_(out) {
     out.push_back(readings_kind);
-    history::append_varint(out, first_number);
+    append_varint(out, first_number);
     tags_.put(out, Tag{tenure}, false);
   }
 
@@ -66,12 +66,12 @@ class ReadingsWriter {
     out_.push_back((item.payload ? with_payload : 0) | (item.tag ? with_tag : 0) |
                    (item.progress ? with_progress : 0) | (item.sign ? with_sign : 0) |
                    (microsteps ? with_microsteps : 0));
-    history::append_varint(out_, item.federate);
+    append_varint(out_, item.federate);
     if (item.tag) tags_.put(out_, *item.tag, microsteps);
     if (item.progress) tags_.put(out_, *item.progress, microsteps);
     if (item.sign) encode(out_, *item.sign);
     if (!item.payload) return;
-    history::append_varint(out_, item.payload->size());
+    append_varint(out_, item.payload->size());
     append(out_, *item.payload);
   }
 
@@ -95,7 +95,7 @@ class Items {
   static Items of_readings(ByteView frame) {
     Items all;
     tw::take(frame, sizeof readings_kind);
-    all.number_ = history::take_varint(frame);
+    all.number_ = take_varint(frame);
     all.tenure_ = all.tags_.take(frame, false).time;
     all.rest_ = frame;
     for (Items trial = all; !trial.rest_.empty(); trial.take_reading()) {
@@ -136,7 +136,7 @@ class Items {
     if ((parts & with_tag) != 0) item.tag = tags_.take(rest_, microsteps);
     if ((parts & with_progress) != 0) item.progress = tags_.take(rest_, microsteps);
     if ((parts & with_sign) != 0) decode(rest_, item.sign.emplace());
-    if ((parts & with_payload) != 0) item.payload = tw::take(rest_, history::take_varint(rest_));
+    if ((parts & with_payload) != 0) item.payload = tw::take(rest_, take_varint(rest_));
     return item;
   }
 
@@ -169,9 +169,9 @@ class CommandsWriter {
 
   void add(std::uint32_t channel, Tag tag, ByteView payload) {
     begin();
-    history::append_varint(bytes_, std::uint64_t{channel} + 1);
+    append_varint(bytes_, std::uint64_t{channel} + 1);
     tags_.put(bytes_, tag, true);
-    history::append_varint(bytes_, payload.size());
+    append_varint(bytes_, payload.size());
     append(bytes_, payload);
   }
 
@@ -179,8 +179,8 @@ class CommandsWriter {
   ByteView finish(Cursor after) {
     begin();
     bytes_.push_back(0);
-    history::append_varint(bytes_, after.index);
-    history::append_varint(bytes_, after.taken);
+    append_varint(bytes_, after.index);
+    append_varint(bytes_, after.taken);
     is_finished_ = true;
     return bytes_;
   }
@@ -208,9 +208,9 @@ Cursor read_commands(ByteView frame, Visit visit) {
   take(frame, sizeof commands_kind);
   for (TagChain tags; const std::uint32_t channel = TagChain::take_32_bits(frame);) {  // NOLINT(*-loop)
     const Tag tag = tags.take(frame, true);
-    visit(channel - 1, tag, take(frame, history::take_varint(frame)));
+    visit(channel - 1, tag, take(frame, take_varint(frame)));
   }
-  const Cursor after{history::take_varint(frame), TagChain::take_32_bits(frame)};
+  const Cursor after{take_varint(frame), TagChain::take_32_bits(frame)};
   if (!frame.empty()) throw DecodeError("bytes are left over after the last command");
   return after;
 }

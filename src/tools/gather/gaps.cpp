@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::gather {
 namespace {
@@ -12,9 +12,9 @@ class GapCursor {
  public:
   void put(Bytes& out, Time::rep time) {
     const auto next = static_cast<std::uint64_t>(time);
-    history::append_varint(out, next - std::exchange(last_, next));
+    append_varint(out, next - std::exchange(last_, next));
   }
-  Time::rep take(ByteView& in) { return static_cast<Time::rep>(last_ += history::take_varint(in)); }
+  Time::rep take(ByteView& in) { return static_cast<Time::rep>(last_ += take_varint(in)); }
 
  private:
   std::uint64_t last_ = 0;
@@ -23,7 +23,7 @@ class GapCursor {
 }  // namespace
 
 void put_gaps(Bytes& out, const report::Spans& spans) {
-  history::append_varint(out, spans.iterative_size());
+  append_varint(out, spans.iterative_size());
   for (GapCursor cursor; const auto& span : spans) {
     cursor.put(out, span.lower());
     cursor.put(out, span.upper());
@@ -32,25 +32,25 @@ void put_gaps(Bytes& out, const report::Spans& spans) {
 
 void take_gaps(ByteView& in, report::Spans& spans) {
   GapCursor cursor;
-  for (std::uint64_t left = history::take_varint(in); left > 0; --left) {
+  for (std::uint64_t left = take_varint(in); left > 0; --left) {
     const Time::rep from = cursor.take(in);
     spans.add({from, cursor.take(in)});
   }
 }
 
 void put_gaps(Bytes& out, const report::Trail& trail) {
-  history::append_varint(out, trail.runs.size());
+  append_varint(out, trail.runs.size());
   for (GapCursor cursor; const report::Trail::Run& run : trail.runs) {
     cursor.put(out, run.first.count());
-    history::append_varint(out, static_cast<std::uint64_t>(run.step.count()));
-    history::append_varint(out, static_cast<std::uint64_t>(run.more));
+    append_varint(out, static_cast<std::uint64_t>(run.step.count()));
+    append_varint(out, static_cast<std::uint64_t>(run.more));
   }
 }
 
 void take_gaps(ByteView& in, report::Trail& trail) {
-  const auto take_number = [&in] { return static_cast<std::int64_t>(history::take_varint(in)); };
+  const auto take_number = [&in] { return static_cast<std::int64_t>(take_varint(in)); };
   GapCursor cursor;
-  for (std::uint64_t left = history::take_varint(in); left > 0; --left)
+  for (std::uint64_t left = take_varint(in); left > 0; --left)
     trail.runs.push_back({Time{cursor.take(in)}, Duration{take_number()}, take_number()});
 }
 

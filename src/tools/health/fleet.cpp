@@ -31,6 +31,10 @@ nlohmann::ordered_json commands_json(const std::optional<protocol::CommandCounts
           {"stopped", commands->is_stopped}, {"starved", is_starved(commands)}};
 }
 
+std::string release_of(const protocol::ClientVersion& version) {
+  return fmt::format("{}", fmt::join(version.release, "."));
+}
+
 }  // namespace
 
 bool is_starved(const std::optional<protocol::CommandCounts>& commands) {
@@ -60,6 +64,8 @@ FleetReport report_on(client::Operator::Posts posts) {
     if (vehicle.refusal.empty()) vehicle.refusal = post.refusal;
     if (post.clock_ahead && abs(*post.clock_ahead) >= abs(vehicle.clock_ahead.value_or(Duration{})))
       vehicle.clock_ahead = post.clock_ahead;
+    if (post.version && (!vehicle.version || *post.version < *vehicle.version))
+      vehicle.version = post.version;
     vehicle.command_age = std::max(vehicle.command_age, post.command_age);
     if (post.commands)
       (vehicle.commands ? *vehicle.commands : vehicle.commands.emplace()).add(*post.commands);
@@ -100,6 +106,8 @@ nlohmann::ordered_json fleet_json(const FleetReport& report) {
          {"for_ns", vehicle.state == Attendance::connected ? Json() : Json(vehicle.away_for.count())},
          {"forced_by", vehicle.forced_by.empty() ? Json() : Json(vehicle.forced_by)},
          {"refusal", vehicle.refusal.empty() ? Json() : Json(vehicle.refusal)},
+         {"version", vehicle.version ? Json(release_of(*vehicle.version)) : Json()},
+         {"protocol", vehicle.version ? Json(vehicle.version->protocol) : Json()},
          {"clock_ahead_ns", nanoseconds(vehicle.clock_ahead)},
          {"command_age_ns", nanoseconds(vehicle.command_age)},
          {"commands", commands_json(vehicle.commands)},
@@ -113,16 +121,17 @@ nlohmann::ordered_json fleet_json(const FleetReport& report) {
 
 std::string fleet_text(const FleetReport& report) {
   const auto time = [](std::optional<Duration> span) { return span ? operate::rough(*span) : "-"; };
-  Table table{{"VEHICLE", "STATE", "FOR", "CLOCK", "LAST COMMAND", "RECEIVED", "SEATS AND PORTS"}};
+  Table table{{"VEHICLE", "STATE", "FOR", "VERSION", "CLOCK", "LAST COMMAND", "RECEIVED", "SEATS AND PORTS"}};
   std::map<Attendance, std::size_t> counts;
   for (const Vehicle& vehicle : report.vehicles) {
     ++counts[vehicle.state];
     const std::vector<std::string> posts = posts_of(vehicle);
-    table.add(
-        {vehicle.name, spoken(vehicle.state) + (vehicle.forced_by.empty() ? "" : " by " + vehicle.forced_by),
-         vehicle.state == Attendance::connected ? "-" : time(vehicle.away_for), time(vehicle.clock_ahead),
-         time(vehicle.command_age), vehicle.commands ? describe(*vehicle.commands) : "-",
-         posts.empty() ? "-" : fmt::format("{}", fmt::join(posts, " "))});
+    table.add({vehicle.name,
+               spoken(vehicle.state) + (vehicle.forced_by.empty() ? "" : " by " + vehicle.forced_by),
+               vehicle.state == Attendance::connected ? "-" : time(vehicle.away_for),
+               vehicle.version ? release_of(*vehicle.version) : "-", time(vehicle.clock_ahead),
+               time(vehicle.command_age), vehicle.commands ? describe(*vehicle.commands) : "-",
+               posts.empty() ? "-" : fmt::format("{}", fmt::join(posts, " "))});
   }
   std::string text = operate::count_of(report.vehicles.size(), "vehicle");
   for (const char* joint = ":"; const auto& [state, count] : counts)

@@ -18,6 +18,7 @@ struct Vehicle {
   std::optional<protocol::CommandCounts> commands;  // The sum of what it has lately reported at its seats.
   std::vector<protocol::Post> posts;
   std::string refusal{};
+  std::optional<protocol::ClientVersion> version{};  // The oldest of its clients'.
 };
 
 struct FleetReport {

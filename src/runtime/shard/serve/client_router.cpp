@@ -37,10 +37,10 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
   }
   if (auto objection = permit.objection_to(request, copy_.spec))
     return send(protocol::Refused{.reason = std::move(*objection)});
+  if (std::holds_alternative<protocol::Ping>(request)) return send(permit.leadership_in(status_(true)));
   if (const auto* asked = std::get_if<protocol::GetStatus>(&request)) {
-    if (asked->stopping && permit.operates && leader != nullptr)
-      leader->attend_stop(asked->gives_up_on_clients);
-    return send(permit.censor(status_(asked->brief || !permit.operates)));
+    if (asked->stopping && leader != nullptr) leader->attend_stop(asked->gives_up_on_clients);
+    return send(status_(asked->brief));
   }
   if (std::holds_alternative<protocol::AwaitTakeover>(request)) {
     if (serving_ || is_taking_over()) return copy_.network.send(client, public_status());
@@ -77,7 +77,7 @@ Duration ClientRouter::time_to_redial(bool is_crowded) const {
 }
 
 Bytes ClientRouter::public_status() const {
-  return to_bytes(protocol::Reply{protocol::Permit{}.censor(status_(true))});
+  return to_bytes(protocol::Reply{protocol::Permit{}.leadership_in(status_(true))});
 }
 
 Bytes ClientRouter::redirection() const {

@@ -11,6 +11,7 @@
 #include "base/text.hpp"
 #include "model/member_name.hpp"
 #include "module/conform.hpp"
+#include "protocol/stored_forms.hpp"
 #include "shard/serve/signing.hpp"
 
 namespace tw::shard {
@@ -187,7 +188,9 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   forget(client);
   Connection& connection = connections_[client] = {request.name, request.holder};
   connection.was_first_to_resume = unresumed_.erase(request.holder) > 0;
-  connection.caller = {.certificate = permit.name, .is_driver = request.name.starts_with(driver_session(""))};
+  connection.caller = {.certificate = permit.name,
+                       .is_driver = request.name.starts_with(driver_session("")),
+                       .version = request.version};
   for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
     if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))
       connection.unsaved.push_back(port);
@@ -204,8 +207,9 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
           .number = tables_.number_for(request.name)});
   const history::Session& session = sessions.at(request.name);
   connection.held = &session;
-  parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
-                                                            tables_.sessions_listed, session.queues});
+  parts_.reply_after_commit(
+      client, protocol::SessionOpened{saved, protocol::for_client(session.ports), birth, session.shards,
+                                      tables_.sessions_listed, protocol::for_client(session.queues)});
 }
 
 void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
@@ -525,13 +529,13 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.latest.push_back(latest_on(federate));
     answer.dicts.push_back(ports_[federate].dicts);
     answer.known_ids.push_back(tables_.known_ids.count_on(federate, history::sender_of(connection->session)));
-    answer.jumped.push_back(tables_.sequences.with_jumps_on(federate));
+    answer.jumped.push_back(protocol::for_client(tables_.sequences.with_jumps_on(federate)));
   }
   const history::Session& known = *connection->held;
-  if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))
-    return parts_.reply_after_commit(client, out_of_room(known.owner));
   history::Session more = same_as(known);
-  more.queues = request.queues;
+  more.queues = protocol::as_stored(request.queues);
+  if (SessionShares::places_for(more.queues) > room_for(known) + SessionShares::places_for(known.queues))
+    return parts_.reply_after_commit(client, out_of_room(known.owner));
   // Only a commit shows that this leader has not been deposed.
   record(more);
   parts_.reply_after_commit(client, std::move(answer));

@@ -29,6 +29,7 @@ class IngressDesk {
     bool is_driver = false;
     std::optional<Duration> clock_ahead;
     std::optional<CommandWindow> commands;
+    protocol::ClientVersion version{};
   };
 
   struct Contact {

@@ -37,9 +37,12 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
                    reply(parts_.network, client, fleet);
                  },
                  [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-                 [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
-                 [&](const protocol::AwaitTakeover&) { answer(); },
-                 [&](const protocol::AwaitServing&) { answer(); }, [](const protocol::PassOn&) {},
+                 [&](const protocol::GetStatus&) { answer(); },
+                 [&](const protocol::Explain&) { answer(); },
+                 [](const protocol::Ping&) {},
+                 [](const protocol::AwaitTakeover&) {},
+                 [](const protocol::AwaitServing&) {},
+                 [](const protocol::PassOn&) {},
                  [&](const protocol::StopAt& stop) {
                    stops_.propose(stop);
                    parts_.after_commit(std::move(answer));

@@ -146,7 +146,8 @@ protocol::Post RollCall::describe(const Seen& seen) const {
           .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
           .command_age = seen.command_age,
           .commands = seen.commands,
-          .slowest = stages_of_slowest(seen)};
+          .slowest = stages_of_slowest(seen),
+          .version = seen.caller != nullptr ? std::optional{seen.caller->version} : std::nullopt};
 }
 
 protocol::Fleet RollCall::all() const {

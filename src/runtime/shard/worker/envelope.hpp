@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/ids.hpp"
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 #include "skew/beacon.hpp"
 
 namespace tw::shard {
@@ -49,8 +49,8 @@ struct Envelope {
 
   void pack(Bytes& out) const {
     encode(out, kind);
-    history::append_varint(out, to);
-    history::append_varint(out, from);
+    append_varint(out, to);
+    append_varint(out, from);
     if (kind == Kind::parcel) skew::pack(out, sent);
     if (is_of_consensus()) encode(out, ends);
   }
@@ -64,8 +64,8 @@ struct Envelope {
       decode(in, envelope.kind);
     }
     if (envelope.kind >= Kind::beacon) throw DecodeError("unknown kind of frame");
-    envelope.to = static_cast<ShardId>(history::take_varint(in));
-    envelope.from = static_cast<ShardId>(history::take_varint(in));
+    envelope.to = static_cast<ShardId>(take_varint(in));
+    envelope.from = static_cast<ShardId>(take_varint(in));
     if (envelope.kind == Kind::parcel) envelope.sent = skew::unpack_time(in);
     if (envelope.is_of_consensus()) decode(in, envelope.ends);
     return envelope;

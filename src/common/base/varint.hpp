@@ -5,7 +5,7 @@
 
 #include "tagwarden/codec.hpp"
 
-namespace tw::history {
+namespace tw {
 
 inline constexpr std::size_t max_varint_bytes = 10;
 
@@ -65,4 +65,4 @@ inline std::uint64_t take_long_varint(ByteView& in) {
   return value;
 }
 
-}  // namespace tw::history
+}  // namespace tw
