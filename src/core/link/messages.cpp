@@ -4,8 +4,6 @@
 
 namespace tw::link {
 
-using append_varint;
-using take_varint;
 
 namespace {
 

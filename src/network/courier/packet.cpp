@@ -5,8 +5,6 @@
 namespace tw::net {
 namespace {
 
-using append_varint;
-using take_varint;
 using std::chrono::microseconds;
 
 constexpr unsigned urgency_bits = 3;
