@@ -224,7 +224,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
 Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
                        const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-                       Handlers handlers, std::optional<protocol::Range> levels) {
+                       Handlers handlers, std::optional<Levels> levels) {
   protocol::Hello hello{.levels = levels, .purpose = std::move(purpose)};
   if (expected != nullptr) hello.federation = expected->federation;
   if (expected != nullptr && !levels) hello.levels = expected->levels;

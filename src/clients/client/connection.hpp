@@ -25,7 +25,7 @@ class Connection final : public Call {
   /// The `levels` are for the Hello, in place of its.
   Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
              const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-             Handlers handlers, std::optional<protocol::Range> levels = std::nullopt);
+             Handlers handlers, std::optional<Levels> levels = std::nullopt);
   ~Connection() override;
 
   Bytes& outgoing() override;

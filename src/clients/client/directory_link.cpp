@@ -43,7 +43,7 @@ protocol::NodeChanges as_changes(const protocol::Overview& overview) {
 
 DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
                              std::shared_ptr<trust::Credentials> credentials, Handlers handlers,
-                             std::optional<protocol::Range> levels)
+                             std::optional<Levels> levels)
     : io_(io),
       credentials_(std::move(credentials)),
       levels_(levels),

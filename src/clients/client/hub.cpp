@@ -104,7 +104,7 @@ void Hub::begin(const std::vector<Address>& seeds) {
                                   },
                               .troubled = [this](const std::string& trouble) { report(trouble); },
                               .shut_out = [this] { shut_out_ = true; }},
-      awaits_ == Awaits::any_node ? std::optional{protocol::levels} : std::nullopt);
+      awaits_ == Awaits::any_node ? std::optional{allowed_levels()} : std::nullopt);
   if (credentials_) refresh_.emplace(io_, [this] { refresh_credentials(); }).set(1s);
 }
 

@@ -3,7 +3,7 @@
 namespace tw::client {
 
 NodeCall::NodeCall(const Address& address, const std::shared_ptr<trust::Credentials>& credentials,
-                   Duration patience, std::optional<protocol::Range> levels)
+                   Duration patience, std::optional<Levels> levels)
     : patience_(patience),
       connection_(io_, address, protocol::DirectoryPurpose{}, credentials, nullptr,
                   {.frame = [this](ByteView frame) { answer_ = from_bytes<protocol::Answer>(frame); },

@@ -10,7 +10,7 @@ namespace tw::client {
 class NodeCall {
  public:
   NodeCall(const Address& address, const std::shared_ptr<trust::Credentials>& credentials, Duration patience,
-           std::optional<protocol::Range> levels = protocol::levels);
+           std::optional<Levels> levels = allowed_levels());
 
   template <class Expected>
   Expected ask(const protocol::Question& question) {

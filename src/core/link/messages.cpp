@@ -4,7 +4,6 @@
 
 namespace tw::link {
 
-
 namespace {
 
 // These share a number with the count of loop reports, so they cost an ordinary parcel nothing.

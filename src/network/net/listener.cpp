@@ -192,7 +192,7 @@ void Listener::make_room() {
 
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
   Stream stream = call->connection->release();  // The frame's bytes move with it.
-  const auto greeting = protocol::read_hello(frame, station_.versions, station_.levels);
+  const auto greeting = protocol::read_hello(frame, station_.versions, allowed_levels());
   const auto* hello = std::get_if<protocol::Hello>(&greeting);
   std::optional<std::string> objection =
       hello != nullptr ? objection_to(*hello, stream.peer()) : std::get<protocol::Rejection>(greeting).reason;

@@ -140,7 +140,7 @@ void PeerLink::greet(Stream stream) {
   greeted_at_ = station_.now();
   attempt_->greet(to_bytes(
       protocol::Hello{.versions = station_.versions,
-                      .levels = station_.levels,
+                      .levels = allowed_levels(),
                       .federation = station_.federation,
                       .purpose = protocol::PeerPurpose{station_.plan, self_, peer_, station_.arithmetic}}));
 }

@@ -75,7 +75,7 @@ struct EditNodes {
 using Request =
     boost::mp11::mp_push_back<ClientRequest, GetStatus, StopAt, Release, Explain, ConfirmStatus, ConcludeStop,
                               ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
-                              GetFleet, Readmit, EditNodes, CutShard, KeepLog, ReadLog, Mend>;
+                              GetFleet, Readmit, EditNodes, CutShard, KeepLog, ReadLog, Mend, RaiseLevel>;
 
 /// A federate that holds an event, and one input that it waits for.
 struct Wait {

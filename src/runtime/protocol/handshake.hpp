@@ -11,8 +11,8 @@
 #include <string>
 #include <variant>
 
-#include "base/format_version.hpp"
 #include "base/ids.hpp"
+#include "base/levels.hpp"
 #include "model/arithmetic.hpp"
 #include "protocol/frozen/publishing.hpp"
 #include "tagwarden/codec.hpp"
@@ -22,22 +22,24 @@ namespace tw::protocol {
 
 inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd', 'n'};
 
-struct Range {
+/// Of the clients' protocol. All else that is said to a node goes by levels.
+struct Versions {
   std::uint32_t newest = 0;  // First, where versions before 7 had their only number.
   std::uint32_t oldest = 0;
 
   [[nodiscard]] bool has(std::uint32_t number) const { return oldest <= number && number <= newest; }
   /// The newest that both have.
-  [[nodiscard]] std::optional<std::uint32_t> shared_with(Range other) const {
+  [[nodiscard]] std::optional<std::uint32_t> shared_with(Versions other) const {
     const std::uint32_t best = std::min(newest, other.newest);
     return has(best) && other.has(best) ? std::optional{best} : std::nullopt;
   }
 };
 
-/// Of the clients' protocol. The oldest never rises, since vehicles go on speaking it.
-inline constexpr Range versions{.newest = 7, .oldest = 7};
-/// Of all else that is said to a node, by its peers and by operators' commands.
-inline constexpr Range levels{.newest = format_version, .oldest = format_version};
+/// This release's. The oldest never rises, since vehicles go on speaking it.
+inline constexpr Versions versions{.newest = 7, .oldest = 7};
+
+/// The same, for a node to offer.
+Versions offered_versions();
 
 ClientVersion own_version();
 
@@ -68,15 +70,14 @@ struct TunnelPurpose {};
 /// A node ignores any bytes after it, so that a later version may add some.
 struct Hello {
   std::array<char, 8> magic = protocol::magic;
-  Range versions = protocol::versions;
-  std::optional<Range> levels;              // A client that says nothing but what is frozen leaves them out.
+  Versions versions = protocol::versions;
+  std::optional<Levels> levels;             // A client that says nothing but what is frozen leaves them out.
   std::optional<std::uint64_t> federation;  // A client that has not learnt it yet leaves it out.
   std::variant<ShardPurpose, DirectoryPurpose, TunnelPurpose, PeerPurpose> purpose;
 };
 
 struct Welcome {
   std::uint32_t version = versions.oldest;  // The newest that both speak.
-  Range levels = protocol::levels;
   std::uint64_t federation = 0;
   std::uint64_t plan = 0;
   NodeId node = 0;
@@ -97,6 +98,6 @@ struct Rejection {
 using HelloReply = std::variant<Rejection, Welcome>;
 
 /// Reads a caller's first frame, or says why a node with these ranges cannot serve it.
-std::variant<Rejection, Hello> read_hello(ByteView frame, Range own_versions, Range own_levels);
+std::variant<Rejection, Hello> read_hello(ByteView frame, Versions own_versions, Levels own_levels);
 
 }  // namespace tw::protocol
