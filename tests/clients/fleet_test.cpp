@@ -53,7 +53,9 @@ TEST_F(Fleet, ListsAVehicleAsItDrivesFallsSilentAndParks) {
   });
   EXPECT_EQ(told.at("seats"), json::parse(R"([{"pool": "near[0]", "seat": "moves[A]", "state": "connected"},
                                               {"pool": "near[1]", "seat": "moves[B]", "state": "connected"}])"));
-  EXPECT_THAT(command({"--version"}).out(), testing::StartsWith(told.at("version").get<std::string>()));
+  Program& release = start({"--version"});
+  ASSERT_EQ(release.exit_code(), 0);
+  EXPECT_EQ(told.at("version").get<std::string>() + "\n", release.out());
   EXPECT_EQ(told.at("protocol"), 7);
   EXPECT_TRUE(told.at("clock_ahead_ns").is_number());
   EXPECT_GT(told.at("command_age_ns"), 0);

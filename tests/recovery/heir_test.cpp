@@ -126,7 +126,7 @@ class ClientOfHeir : public HotHeir {
 
 TEST_F(ClientOfHeir, IsCalledOverBeforeTheVoteAndNeedNotAskAgain) {
   const auto told = std::get<protocol::Leadership>(news.value());
-  EXPECT_EQ(told.role, "candidate");
+  EXPECT_EQ(told.state, "candidate");
   relay.run_for(100ms);
   ASSERT_EQ(replies.size(), 2U);
   EXPECT_TRUE(std::get<protocol::Leadership>(replies[0]).serving);
