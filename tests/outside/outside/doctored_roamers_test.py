@@ -45,6 +45,14 @@ class DoctoredRoamers(Doctoring):
     def test_the_real_record_passes(self) -> None:
         self.assert_passes()
 
+    def test_a_milder_command_that_was_obeyed(self) -> None:
+        self.doctor_runs("obey", lambda line: line.update(chosen=-1))
+        self.assert_caught("strictest", "did not pick")
+
+    def test_obedience_with_no_fresh_command(self) -> None:
+        self.doctor_runs("obey", lambda line: line.update(chosen=2**32, polled_ns=line["polled_ns"] + SECOND))
+        self.assert_caught("stale", "no fresh command")
+
     def test_a_pose_that_nobody_got(self) -> None:
         self.lose(0, "office ledger")
         self.assert_caught("saved is kept", "was taken and never arrived")
