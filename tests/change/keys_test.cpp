@@ -135,7 +135,8 @@ class Fleet : public testing::Test {
     cluster_->run_for(30ms);
     cluster_->disconnect(client);
     cluster_->run_for(10ms);
-    const auto port = std::ranges::find(opened.value().ports, place.federate, &history::PortCount::federate);
+    const auto port =
+        std::ranges::find(opened.value().ports, place.federate, &protocol::SavedItems::federate);
     return port == opened.value().ports.end() ? 0 : port->items;
   }
 
