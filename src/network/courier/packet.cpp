@@ -1,12 +1,10 @@
 #include "courier/packet.hpp"
 
-#include "history/varint.hpp"
+#include "base/varint.hpp"
 
 namespace tw::net {
 namespace {
 
-using history::append_varint;
-using history::take_varint;
 using std::chrono::microseconds;
 
 constexpr unsigned urgency_bits = 3;
