@@ -106,3 +106,18 @@ The first fix of the second find ended the whole bridge, which the next check sh
 ## My own mistake
 
 The check of the roamers for Python and C first called one command stale in 29,048. Those roamers show a command only as it is obeyed, and this one had come in time while another seat had lapsed. It is now judged by its own lapse, and each `obey` must have one command that is still fresh.
+
+## Targets F2 and F3
+
+The field port ran at 410dc3ca6 with `--verify`, logs in memory and syncs of 1 ms, on six cores of a host whose load was 50 to 100. It had 300 or 120 vehicles, and not the 750 of the target. Five nodes in three racks had five copies, but for three runs.
+In all 20 runs no operator was needed, `verify` found no violation, and the ledger was exact. **The times missed their targets.** Calm runs there had lapses of up to 230 ms too.
+
+| Fault | Until the last vehicle had its commands on time | Target |
+|---|---|---|
+| A rack is lost | 160 and 170 ms | 100 ms |
+| Two nodes die at once | 240 and 500 ms | 100 ms |
+| One dies, and another restarts 1.5 s later | 340 ms, and then 460 ms | 100 ms |
+| All are killed for 2 or 3 s, with 120 vehicles | 0.7, 1.2 and 1.3 s after the restart | 1 s |
+| The same with 300, in ten runs | From 1.8 s to over 6 s, with a median of 3.3 s | 1 s |
+
+The last row was alike with three copies or five, and whether or not one node stayed dead. Shards had leaders within 0.5 s of the restart, so the rest is [the fleet's return](returning-fleet.md). In calm, five copies took 1.21 times the cores of three, in one run each.

@@ -7,8 +7,8 @@
 
 #include "base/error.hpp"
 #include "client/fork_guard.hpp"
-#include "client/trace.hpp"
 #include "client/handshake_pace.hpp"
+#include "client/trace.hpp"
 #include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
@@ -53,9 +53,15 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   std::string label;
-  void tr(const std::string& w) { if (credentials_) trace(credentials_->holder().name, label + " " + w); }
+  void tr(const std::string& w) {
+    if (credentials_) trace(credentials_->holder().name, label + " " + w);
+  }
   void close() {
-    if (!closed_) tr(welcome ? "closed" : has_spoken ? "gaveup-spoken" : connected_ ? "gaveup-queued" : "gaveup-unreached");
+    if (!closed_)
+      tr(welcome      ? "closed"
+         : has_spoken ? "gaveup-spoken"
+         : connected_ ? "gaveup-queued"
+                      : "gaveup-unreached");
     closed_ = true;
     error_code ignored;
     dial_.reset();

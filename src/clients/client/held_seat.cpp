@@ -4,8 +4,8 @@
 
 #include "base/overloaded.hpp"
 #include "client/publisher.hpp"
-#include "client/trace.hpp"
 #include "client/shared_releases.hpp"
+#include "client/trace.hpp"
 
 namespace tw::client {
 namespace {

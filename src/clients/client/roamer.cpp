@@ -4,9 +4,9 @@
 
 #include "client/device_stops.hpp"
 #include "client/give_up.hpp"
-#include "client/trace.hpp"
 #include "client/held_seat.hpp"
 #include "client/seat_search.hpp"
+#include "client/trace.hpp"
 
 namespace tw {
 
@@ -273,7 +273,11 @@ class RawRoamer::Journey : public Dense {
       const auto act = [&](bool fresh) {
         was_fresh = fresh;
         if (!fresh) return;
-        { const Duration t = boot_time(); if (t - last_fresh_ > std::chrono::seconds{2}) client::trace(common_.options.holder, "fresh"); last_fresh_ = t; }
+        {
+          const Duration t = boot_time();
+          if (t - last_fresh_ > std::chrono::seconds{2}) client::trace(common_.options.holder, "fresh");
+          last_fresh_ = t;
+        }
         watch.latest.clear();
         append(watch.latest, command.payload);
         watch.has_lapsed = false;

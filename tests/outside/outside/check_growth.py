@@ -1,4 +1,4 @@
-"""Each move comes once with just the fields that it was given, or lies in a gap that its reader was told of."""
+"""Each move comes once with just the fields that it was given, or lies in a gap that was told."""
 
 import json
 from itertools import groupby

@@ -49,7 +49,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     if more_faults and load.fleet:
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
-        raise Stuck("--more-faults and --fleet go with none of --edits, --long-faults, --roamers and --growth")
+        raise Stuck("--edits, --long-faults, --roamers and --growth take no --more-faults or --fleet")
     if copies < 3 and dealer is RoomFaults:
         raise Stuck("--rooms needs three copies or five")
     if load.roamers:

@@ -5,9 +5,9 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "client/alarm.hpp"
-#include "client/trace.hpp"
 #include "client/spool/first_tag.hpp"
 #include "client/spool/translation.hpp"
+#include "client/trace.hpp"
 #include "module/conform.hpp"
 #include "os/boot.hpp"
 #include "os/system_clock.hpp"
@@ -318,7 +318,9 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
   locked(&SpoolFile::bind_through, shift.reached.messages);
   const auto began = steady_now();
   destination_->send(items);
-  if (steady_now() - began > 1s || items.size() > 1) trace(options_.holder, fmt::format("spool slow-send {} {}ms", items.size(), (steady_now() - began) / 1ms));
+  if (steady_now() - began > 1s || items.size() > 1)
+    trace(options_.holder,
+          fmt::format("spool slow-send {} {}ms", items.size(), (steady_now() - began) / 1ms));
   locked(&SpoolFile::note_saved, shift.reached, wall_time());
 }
 
