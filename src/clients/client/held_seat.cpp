@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "client/publisher.hpp"
 #include "client/shared_releases.hpp"
+#include "client/trace.hpp"
 
 namespace tw::client {
 namespace {
@@ -42,13 +43,16 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string 
 std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool) {
   std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), common, std::move(pool))};
   Hub& first = *seat->hub_;
+  trace(common.options.holder, "seat ask");
   if (!common.options.timed_for.empty())
     seat->releases_ = SharedReleases::of(first, common.options.timed_for);
   first.run([&] { seat->connect(shard_of_pool(first.topology().shards, seat->pool_)); });
   std::unique_lock lock = seat->enter();
   seat->wait(lock, [&] { return seat->taken_.has_value(); });
   lock.unlock();
+  trace(common.options.holder, "seat taken");
   Layout layout = seat->look_up(first, seat->source_);
+  trace(common.options.holder, "seat ready");
   first.run([&] {
     const std::scoped_lock held(seat->mutex_);
     seat->layout_ = std::move(layout);
@@ -245,7 +249,7 @@ bool HeldSeat::fetch_for_arrival(unsigned depth) const {
 void HeldSeat::connect(ShardId shard) {
   call_ = nullptr;
   link_ = hub_->link_to(shard,
-                        {.connected = [this](const protocol::ShardStatus&) { greet(); },
+                        {.connected = [this](const protocol::Leadership&) { greet(); },
                          .reply = [this](const protocol::Reply& reply) { on_reply(reply); },
                          .messages = [this](ByteView frame) { on_tick(frame); },
                          .lost = [this] { call_ = nullptr; },
@@ -262,8 +266,11 @@ void HeldSeat::greet() {
   core_.on_connected();
   told_clock_.reset();
   is_paused_ = false;
-  link_->send(protocol::OpenSession{
-      .name = session_, .holder = holder_, .resuming = core_.was_opened(), .unsaved = core_.unsaved()});
+  link_->send(protocol::OpenSession{.name = session_,
+                                    .holder = holder_,
+                                    .resuming = core_.was_opened(),
+                                    .unsaved = core_.unsaved(),
+                                    .version = protocol::own_version()});
   if (is_closing_) return link_->send(protocol::CloseSession{});
   if (!taken_) return link_->send(protocol::TakeSeat{pool_, common_.options.holder});
   send_readings();
@@ -422,7 +429,7 @@ void HeldSeat::begin_to_cross() {
 }
 
 void HeldSeat::cross(Hub& successor) {
-  const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
+  const protocol::GenerationEnded change = successor.end_of(hub_->topology().generation, session_);
   Source same;
   const Layout found = look_up(successor, same);
   const std::vector<Index> starts = successor.end_of(successor.topology().generation - 1, {}).next_starts;
@@ -430,7 +437,7 @@ void HeldSeat::cross(Hub& successor) {
     const std::scoped_lock lock(mutex_);
     if (is_closing_) return;
     const auto told =
-        std::ranges::find(change.sessions, layout_.shard, &protocol::GenerationEnd::Session::shard);
+        std::ranges::find(change.sessions, layout_.shard, &protocol::GenerationEnded::Session::shard);
     if (!core_.is_saved()) core_.on_opened(told == change.sessions.end() ? 0 : told->saved);
     std::map<std::uint32_t, std::uint32_t> renumbered;
     for (std::size_t port = 0; port < found.ports.size(); ++port)
