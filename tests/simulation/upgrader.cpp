@@ -67,9 +67,9 @@ bool Upgrader::has_spread() {
 }
 
 void Upgrader::check(const std::vector<History>& histories) {
-  std::vector<const Written*> rises;
-  for (ShardId shard = 0; shard < histories.size(); ++shard)
-    rises.push_back(find_rise(world_, shard, histories[shard]));
+  std::vector<const Written*> rises(histories.size());
+  for (ShardId shard = 0; shard < rises.size(); ++shard)
+    rises[shard] = find_rise(world_, shard, histories[shard]);
   const Written* const decision = rises[world_.cluster.decider()];
   world_.count("reached: seeds that raise the level", decision != nullptr ? 1 : 0);
   for (ShardId shard = 0; shard < rises.size(); ++shard) {

@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "base/format_version.hpp"
+#include "protocol/handshake.hpp"
 #include "shard/settings/settings_desk.hpp"
 #include "shard/worker/envelope.hpp"
 #include "shard/worker/worker.hpp"
@@ -22,6 +23,8 @@ const Build& own_build() {
   static const auto* const build = new Build{"next", {format_version, format_version + 1}};
   return *build;
 }
+
+protocol::Versions protocol::offered_versions() { return {versions.newest + 1, versions.oldest}; }
 
 namespace shard {
 namespace {

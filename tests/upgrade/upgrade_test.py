@@ -131,6 +131,9 @@ class UpgradeTest(Rig):
     def logs(self):
         return "".join(node.log.read_text() for node in self.nodes.values())
 
+    def refusal(self):
+        return f"level {self.level} and the node at level {self.level + 1}"
+
     def assert_refuses_to_start(self, node, reason):
         self.run_node(node)
         self.assertEqual(self.nodes[node].wait(), 1)
@@ -195,7 +198,7 @@ class UpgradeTest(Rig):
         self.run_node(2)
         self.await_calm()
         self.upgrade("--finish")
-        self.assertIn("level", self.ask("status", program=TAGWARDEN, code=None))
+        self.assertIn(self.refusal(), self.ask("status", program=TAGWARDEN, code=None))
 
         self.install(TAGWARDEN, [2])
         self.assertIn(f"not level {self.level + 1}", self.upgrade(code=2))
@@ -205,11 +208,9 @@ class UpgradeTest(Rig):
         shutil.rmtree(folder)
         old_disk.rename(folder)
         self.run_node(2)
-        eventually("its refusal", lambda: "level" in self.nodes[2].log.read_text())
+        eventually("its refusal", lambda: self.refusal() in self.nodes[2].log.read_text())
         traffic.await_more()
-        for shard in self.status()["shards"]:
-            self.assertNotIn(next(copy["role"] for copy in shard["copies"] if copy["node"] == "node2"),
-                             ("leader", "follower", "candidate"))
+        self.assertNotIn('"level"', self.tagwarden("history", folder))
 
         self.kill(2)
         self.install(NEXT, [2])
