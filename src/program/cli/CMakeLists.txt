@@ -19,6 +19,7 @@ tagwarden_library(cli USES
   tw_operate
   tw_replay
   tw_report
+  tw_simulate
 )
 
 add_executable(tagwarden main.cpp)

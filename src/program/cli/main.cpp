@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/descriptors.hpp"
 #include "cli/output.hpp"
+#include "cli/simulate.hpp"
 #include "node/fail_safe_process.hpp"
 #include "os/cut_files.hpp"
 #include "os/stacks.hpp"
@@ -49,6 +50,7 @@ int main(int argc, char** argv) {
   tw::cli::add_sum_up(app);
   tw::cli::add_merge(app);
   tw::cli::add_up(app);
+  tw::cli::add_simulate(app);
   tw::cli::add_change(app);
   tw::cli::add_backup(app);
   tw::cli::add_restore(app);
