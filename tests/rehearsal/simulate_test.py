@@ -57,7 +57,8 @@ class SimulateTest(Simulating):
                  {"port": "meter", "tag": "3s", "value": 3, "at": "3.101s"}]
         self.assertEqual(self.simulate(lines, "--for=4s", "--tail=watcher"), [
             (0, "1"), (1000, "absent"), (2000, "2"), (3000, "timed out"), (3101, 3), (4000, "timed out")])
-        self.assertIn("watcher had 2 timeouts and 1 tardy messages from meter.out", self.err)
+        # The tardy handler's action waits for the meter too.
+        self.assertIn("watcher had 3 timeouts and 1 tardy messages from meter.out", self.err)
 
     def test_an_input_after_the_end_counts_only_while_it_is_awaited(self):
         lines = [{"port": "meter", "progress": "1s"},
@@ -121,7 +122,8 @@ class SimulateTest(Simulating):
             ({"pool": "bus", "sign": "on"}, "holder"),
         ]:
             with self.subTest(line):
-                self.assertEqual(self.simulate([*before, line], "--for=5s", "--tail=till", code=1), [(1000, 4)])
+                printed = self.simulate([*before, line], "--for=5s", "--tail=till", code=1)
+                self.assertEqual(printed, [(1000, 4)])
                 self.assertRegex(self.err, f"in.jsonl: line 4: .*{re.escape(cause)}")
         for last, cause in ({"sign": "left"}, "must sign on first"), ({"end": True}, "has ended"):
             self.simulate([{"port": "gate", **last}, {"port": "gate", "value": 1}], "--for=1s", code=1)
@@ -147,7 +149,8 @@ class SimulateTest(Simulating):
             self.assertIn(cause, self.err)
 
     def test_the_makers_of_mcap_read_its_file(self):
-        self.simulate([{"port": "gate", "value": 4, "at": "1s"}], "--for=2s", "--tail=till", "--mcap=out.mcap")
+        lines = [{"port": "gate", "value": 4, "at": "1s"}]
+        self.simulate(lines, "--for=2s", "--tail=till", "--mcap=out.mcap")
         self.assertEqual(self.out, "")
         read = subprocess.run(["node", ROOT / "build" / "mcap_reader" / "read.mjs", self.folder / "out.mcap"],
                               check=True, stdout=subprocess.PIPE, text=True)
@@ -157,8 +160,8 @@ class SimulateTest(Simulating):
 
     def test_it_runs_in_constant_memory_until_it_is_interrupted(self):
         (self.folder / "f.toml").write_text(DEPOT.replace("gate = {}", 'gate = { progress_every = "1s" }'))
-        run = subprocess.Popen([TAGWARDEN, "simulate", "f.toml", "--for=1000h", "--inputs=-"], cwd=self.folder,
-                               stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        run = subprocess.Popen([TAGWARDEN, "simulate", "f.toml", "--for=1000h", "--inputs=-"],
+                               cwd=self.folder, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.enterContext(run)
         self.addCleanup(run.kill)
 

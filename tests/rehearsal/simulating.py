@@ -51,8 +51,8 @@ class Simulating(Rig):
 
     def publish_to_gate(self, values):
         """Returns the lines that give a simulation the same stamps."""
-        subprocess.run([TAGWARDEN, "publish", "gate", "--cluster", self.cluster, "--timeout=5min"], check=True,
-                       input="".join(json.dumps(value) + "\n" for value in values), text=True,
+        subprocess.run([TAGWARDEN, "publish", "gate", "--cluster", self.cluster, "--timeout=5min"],
+                       input="".join(json.dumps(value) + "\n" for value in values), text=True, check=True,
                        stdout=subprocess.DEVNULL)
         return [{"port": "gate", "at": f"{each['tag']['time_ns']}ns", "value": each["value"]}
                 for each in map(json.loads, self.tail("gate", len(values)))]
