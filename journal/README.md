@@ -122,6 +122,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 |---|---|
 | [The SDK](sdk.md), [Python](python.md) | How is a federate called, and its state saved? |
 | [The federation file](federation-file.md) | How do 20,000 federates fit on two pages? |
+| [Simulating](simulate.md) | How is a day rehearsed in minutes, with the same bytes as on a cluster? |
 | [Clients](clients.md), [MQTT](mqtt.md), [SQLite](exactly-once-outside.md) | How does data get in and out exactly once? |
 | [VDA 5050](vda5050.md) | What did the fleets' protocol need of the bridge? |
 | [The bridge's ids and queues](mqtt-identity-and-queues.md) | Who can tell a repeat, and why did a dead shard hold up the others? |
