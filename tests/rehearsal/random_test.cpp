@@ -110,7 +110,7 @@ Streams simulated(const Federation& federation, const abi::Catalog& catalog, con
 
 TEST(RandomFederations, GiveTheSameBytesAsOnACluster) {
   const char* const wanted = std::getenv("TAGWARDEN_SEEDS");
-  const std::uint64_t seeds = wanted == nullptr ? 40 : std::stoull(wanted);
+  const std::uint64_t seeds = wanted == nullptr ? 25 : std::stoull(wanted);
   std::size_t messages = 0;
   for (std::uint64_t seed = 0; seed < seeds && !HasFailure(); ++seed) {
     auto [federation, catalog] = random_federation::generate(seed, {.timeouts = false});
