@@ -18,7 +18,8 @@ void OutboundLane::push(ByteView head, const SharedBytes& body) {
   };
   const bool is_long = head.size() > longest_kept_head;
   const std::size_t before = heads_.size();
-  encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
+  const auto size = static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0));
+  append(heads_.tail(), {reinterpret_cast<const std::uint8_t*>(&size), sizeof size});
   if (!is_long) append(heads_.tail(), head);
   heads_end_ += heads_.size() - before;
   end_ += heads_.size() - before;

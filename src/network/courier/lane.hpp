@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "base/dense_memory.hpp"
 #include "base/prefetch.hpp"
 #include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
@@ -45,7 +46,7 @@ class OutboundLane {
     SharedBytes bytes;
   };
 
-  FlatQueue<Bytes> heads_;       // Each with its frame's size before it.
+  FlatQueue<DenseBytes> heads_;  // Each with its frame's size before it.
   std::uint64_t heads_end_ = 0;  // How many bytes that has ever been given.
   FlatQueue<std::vector<Body>> bodies_;
   Ranges<> acknowledged_;

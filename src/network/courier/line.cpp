@@ -1,5 +1,7 @@
 #include "courier/line.hpp"
 
+#include <numeric>
+
 #include "history/varint.hpp"
 
 namespace tw::net {
@@ -223,6 +225,7 @@ void Line::write_pieces(Bytes& out, std::size_t room, Duration now) {
     piece.is_chosen = true;
     room -= size;
   };
+  halve_owed_pieces_over(room);
   for (Piece& piece : pieces_) {
     if (piece.owed > 0) choose(piece);
   }
@@ -240,6 +243,15 @@ void Line::write_pieces(Bytes& out, std::size_t room, Duration now) {
     if (piece.tries >= enough_tries) piece.last_chance = forever;
     if (piece.owed > 0) --piece.owed;
     pieces_sent_at_ = now;
+  }
+}
+
+void Line::halve_owed_pieces_over(std::size_t room) {
+  for (auto piece = pieces_.begin(); piece != pieces_.end(); ++piece) {
+    if (piece->owed == 0 || packed_size(piece->bytes) <= room) continue;
+    Piece first = *piece;
+    piece->bytes.begin = first.bytes.end = std::midpoint(first.bytes.begin, first.bytes.end);
+    piece = pieces_.insert(piece, first);
   }
 }
 

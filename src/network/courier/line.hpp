@@ -65,7 +65,10 @@ class Line {
   [[nodiscard]] bool is_in_mid_frame() const { return inbound_.is_in_mid_frame(); }
   [[nodiscard]] Duration answer_time() const { return round_trip_.answer_time(); }
   /// Starts fetching the memory that it has elsewhere.
-  void fetch_ahead() const { outbound_.fetch_ahead(); }
+  void fetch_ahead() const {
+    outbound_.fetch_ahead();
+    prefetch<3>(pieces_.data());
+  }
 
  private:
   static constexpr std::uint8_t ticks_of_takeover = 12;
@@ -114,6 +117,7 @@ class Line {
   [[nodiscard]] bool is_hurried() const { return outbound_.under_way().begin < hurried_end_; }
   [[nodiscard]] Duration probe_at() const;
   [[nodiscard]] Duration next_due() const;
+  void halve_owed_pieces_over(std::size_t room);
   void cut_fresh_piece(std::size_t room, Duration now);
   void write_pieces(Bytes& out, std::size_t room, Duration now);
 
@@ -130,7 +134,7 @@ class Line {
   RoundTrip round_trip_;
 
   OutboundLane outbound_;
-  boost::container::small_vector<Piece, 4> pieces_;  // In order.
+  boost::container::small_vector<Piece, 4, DenseAllocator<Piece>> pieces_;  // In order.
   Duration stamp_{};
   Duration answered_at_{};
   Duration pieces_sent_at_{};

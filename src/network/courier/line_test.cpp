@@ -344,6 +344,38 @@ TEST_F(LineEnds, AfterPartOfAPieceIsAcknowledgedOnlyTheRestIsRepeated) {
   EXPECT_EQ(unpack_piece(rest).offset, 60U);
 }
 
+TEST_F(LineEnds, ASurgingScanWithItsPoseAndEchoesTakesTwoTicks) {
+  drive(100);
+  run_for(200ms);
+  const std::size_t before = vehicle_.packets;
+  send(vehicle_, 2250, forever);
+  run_for(1ms);
+  EXPECT_EQ(vehicle_.packets - before, 2U);
+}
+
+TEST_F(LineEnds, APieceThatNoLongerFitsBesideTheHeadIsRepeatedInHalves) {
+  now_ = 24h * 365 * 10;  // The longer its stamps, the longer the head.
+  lose_next(node_, 1);
+  send(node_, max_piece_bytes - framing::frame_prefix_bytes, forever);
+  run_for(1ms);
+  for (std::uint64_t gap = 1; gap <= max_early_ranges; ++gap) {
+    Bytes tick;
+    pack(tick, TickHead{.stamp = now_});
+    pack_piece_head(tick, {gap * 100'000, gap * 100'000 + 20'000});
+    append(tick, Bytes(20'000));
+    node_.line.receive(tick, now_, [](ByteView) { ADD_FAILURE(); });
+  }
+  std::vector<std::size_t> pieces;
+  for (Bytes tick; pieces.size() < 2 && node_.line.write(tick, now_ + 1s); tick.clear()) {
+    EXPECT_LE(tick.size(), max_tick_bytes);
+    ByteView rest = tick;
+    unpack_tick_head(rest);
+    ASSERT_FALSE(rest.empty());
+    pieces.push_back(unpack_piece(rest).bytes.size());
+  }
+  EXPECT_THAT(pieces, testing::ElementsAre(max_piece_bytes / 2, max_piece_bytes / 2));
+}
+
 TEST_F(LineEnds, AnyFramesArriveOnceAndInOrderWhateverTheRadioDoes) {
   for (int weather = 0; weather < 300 && !HasFailure(); ++weather) {
     radio_ = {.delay = up_to(60ms),

@@ -18,7 +18,7 @@ constexpr std::uint64_t longest_step = (std::uint64_t{1} << 28U) - 1;
 constexpr std::size_t longest_tick_head = 1 + 3 * history::varint_bytes(latest_microsecond) +
                                           history::varint_bytes(greatest_offset) +
                                           2 * max_early_ranges * history::varint_bytes(longest_step);
-static_assert(longest_tick_head + max_chunk_head_bytes + max_piece_bytes <= max_tick_bytes);
+static_assert(longest_tick_head + max_chunk_head_bytes + max_piece_bytes / 2 <= max_tick_bytes);
 
 }  // namespace
 

@@ -7,9 +7,10 @@
 namespace tw::net {
 
 inline constexpr std::size_t max_early_ranges = 4;
-/// These two leave room in a small packet for its number and its call.
+/// It leaves room in a small packet for its number and its call.
 inline constexpr std::size_t max_tick_bytes = small_packet_bytes - 12;
-inline constexpr std::size_t max_piece_bytes = 1090;
+/// It can be repeated beside all but the longest heads, and half of it beside any.
+inline constexpr std::size_t max_piece_bytes = 1144;
 
 struct TickHead {
   bool wants_ack = false;  // Soon, and not only with the next tick that goes anyway.
