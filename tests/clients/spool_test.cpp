@@ -115,6 +115,25 @@ TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, OneWithNothingToSendFindsThatItWasForcedOff) {
+  launch(1, metered_seats);
+  std::atomic<bool> knows = false;
+  Spool<Move> spool{{.file = folder_ / "spool",
+                     .port = "moves",
+                     .pool = "tally",
+                     .holder = "AGV-1",
+                     .on_trouble =
+                         [&](const std::string& trouble) {
+                           if (testing::Value(trouble, HasSubstr("readmit"))) knows = true;
+                         }},
+                    [this] { return connect(); }};
+  spool.publish({1});
+  spool.flush(long_enough);
+  EXPECT_EQ(billed(), 1);
+  output_of({"force-off", "--holder=AGV-1", "--json"});
+  await("the spool's complaint", [&] { return knows.load(); });
+}
+
 TEST_F(Spools, OneStaysInUseAfterItsProgramHasCopiedItsFile) {
   launch(1, metered_seats);
   Spool<Move> spool = open_spool();

@@ -281,7 +281,7 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
 }
 
 void SessionPublisher::post_pump(SessionLane& lane) {
-  if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
+  if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane, replays_); });
 }
 
 void SessionPublisher::send_gathered() {
@@ -298,11 +298,12 @@ const SessionLane* SessionPublisher::obstacle_to(const SessionLane& lane) {
   return unheard != nullptr ? unheard : &lane;
 }
 
-void SessionPublisher::pump(SessionLane& lane) {
+void SessionPublisher::pump(SessionLane& lane, bool has_news) {
   std::unique_lock lock(mutex_);
   lane.pump_posted = false;
   receipts_.clear();
   const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
+  const std::size_t bytes = lane.outbox.bytes();
   lane.outbox.settle(receipts_);
   Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
   dropped_ += lane.outbox.drop_stale(boot_time(), connection != nullptr, !options_.session.empty());
@@ -315,6 +316,7 @@ void SessionPublisher::pump(SessionLane& lane) {
     lane.link->send(*lane.question);
   if (moved) lane.reporting = *oldest;
   if (lane.outbox.owes_receipts()) post_pump(lane);
+  has_news = has_news || moved || lane.outbox.bytes() != bytes;
   lock.unlock();
 
   if (connection != nullptr) lane.link->flush();
@@ -326,7 +328,7 @@ void SessionPublisher::pump(SessionLane& lane) {
     ++lane.progress;
     lock.unlock();
   }
-  changed_.notify_all();
+  if (has_news) changed_.notify_all();
 }
 
 std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options) {

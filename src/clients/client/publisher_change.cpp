@@ -137,7 +137,7 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
     lane.open = false;
     do {
       lock.unlock();
-      pump(lane);
+      pump(lane, true);
       lock.lock();
     } while (lane.outbox.owes_receipts());
     was_carried_ = was_carried_ || lane.outbox.ever_opened();

@@ -173,7 +173,7 @@ void SessionPublisher::on_reply(SessionLane& lane, const protocol::Reply& reply)
                           [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
                reply);
   }
-  pump(lane);
+  pump(lane, true);
 }
 
 void SessionPublisher::on_closed(SessionLane& lane) {

@@ -139,7 +139,8 @@ class SessionPublisher final : public Relay {
   void send_gathered();
   const SessionLane* obstacle_to(const SessionLane& lane);
   /// Sends what can be sent, and tells the user what is saved.
-  void pump(SessionLane& lane);
+  /// `has_news` says that a waiting caller may have more to see than that.
+  void pump(SessionLane& lane, bool has_news);
   /// For `tagwarden fleet`. It speaks only when there is news.
   void tell_clock(SessionLane& lane);
 

@@ -50,6 +50,12 @@ class PortOfSpool final : public SpoolDestination {
                   hub_->topology().generation,
                   found.facts.at(found.ports.at(0).schema)} {}
 
+  ~PortOfSpool() override {  // NOLINT(bugprone-exception-escape): only a child of `fork` could throw.
+    hub_->run([this] { alarm_.reset(); });
+  }
+  PortOfSpool(const PortOfSpool&) = delete;
+  PortOfSpool& operator=(const PortOfSpool&) = delete;
+
   [[nodiscard]] const Identity& identity() const override { return identity_; }
   [[nodiscard]] Time now() const override { return hub_->clock().now(); }
 
@@ -90,9 +96,17 @@ class PortOfSpool final : public SpoolDestination {
     relay_->wait_saved(relay_->send_all(open_port(), items));
   }
 
-  void remind(const Outgoing& silence) override {
-    relay_->wait_saved(reminder_);
-    reminder_ = relay_->send(open_port(), silence);
+  void run_reminder(std::function<Duration()> step) override {
+    hub_->run([&] { alarm_.emplace(hub_->io(), [this, step] { alarm_->set(step()); }).set({}); });
+  }
+
+  bool remind(const Outgoing& silence) override try {
+    if (hub_->is_turned_away() || relay_->saved() < reminder_) return false;
+    const std::optional<std::uint64_t> number = relay_->try_send(port_.value(), silence);
+    reminder_ = number.value_or(reminder_);
+    return number.has_value();
+  } catch (const ClientError&) {
+    return false;
   }
 
   [[nodiscard]] std::int64_t items_saved() const override {
@@ -138,6 +152,7 @@ class PortOfSpool final : public SpoolDestination {
   std::unique_ptr<Relay> relay_;
   std::optional<RawPort> port_;
   std::uint64_t reminder_ = 0;  // The last, as the relay numbers it.
+  std::optional<Alarm> alarm_;
 };
 
 }  // namespace

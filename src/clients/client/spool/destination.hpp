@@ -41,8 +41,10 @@ class SpoolDestination {
   virtual Tenure sign_on() = 0;
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;
-  /// Need wait only until the last such item is saved, since nothing depends on this one.
-  virtual void remind(const Outgoing& silence) { send({&silence, 1}); }
+  /// Has `step` run on the client's thread, and again after each time that it returns.
+  virtual void run_reminder(std::function<Duration()> /*step*/) {}
+  /// For that step, so it waits for nothing. Returns false if the last such item is not saved, or in trouble.
+  virtual bool remind(const Outgoing& /*silence*/) { return false; }
   /// Since `begin`, and of any kind.
   [[nodiscard]] virtual std::int64_t items_saved() const = 0;
   virtual void sign_off(Sign why) = 0;

@@ -49,6 +49,8 @@ class SpoolFile {
   [[nodiscard]] const spooled::Notes& notes() const { return notes_; }
   [[nodiscard]] Sign wanted() const { return head_.wanted; }
   [[nodiscard]] std::int64_t taken() const { return head_.taken.messages; }
+  /// A commit has failed, and `due` has yet to undo it.
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   [[nodiscard]] std::int64_t unsaved() const;
   /// Oldest first.
   [[nodiscard]] const std::deque<spooled::Session>& sessions() const { return sessions_; }

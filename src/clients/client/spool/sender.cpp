@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_pause_of_spool = 50ms;
 constexpr Duration longest_pause_of_spool = 2s;
+constexpr Duration between_tries_to_remind = 5ms;
 constexpr Duration between_prunings = 1min;
 /// A correction is this much longer.
 constexpr std::size_t longest_spooled = max_payload_bytes - sizeof(Time);
@@ -202,7 +203,9 @@ void SpoolSender::begin_shift(const SpoolFile::Due& due) {
   if (is_new) locked(&SpoolFile::begin, fresh);
   // Folders may have been put back since it last asked. From here on, that would break the session.
   settle(destination_->begin(sessions.back().name));
-  if (locked(&SpoolFile::due).from == due.from) shift_ = {destination_->sign_on(), due.from, is_new};
+  if (locked(&SpoolFile::due).from != due.from) return;
+  shift_ = {destination_->sign_on(), due.from, is_new};
+  if (destination_->identity().client_tags) destination_->run_reminder([this] { return remind(); });
 }
 
 bool SpoolSender::work() {
@@ -210,7 +213,6 @@ bool SpoolSender::work() {
   destination_->require_welcome();
   std::unique_lock lock(mutex_);
   const std::uint64_t asked = asked_;
-  const bool is_routine = done_ == asked;
   // Folders that are put back from copies keep the federation's id. That breaks a session, but a spool that
   // has none open must ask.
   const bool must_ask = !shift_ && (done_ != asked || wall_time() >= prune_at_);
@@ -239,7 +241,8 @@ bool SpoolSender::work() {
   } else if (due.sign_off) {
     sign_off(*due.sign_off);
   } else if (due.messages.empty()) {
-    send_silence(*shift_, now, is_routine);
+    const Outgoing silence = silence_until(*shift_, now);
+    destination_->send({&silence, 1});
   } else {
     send(*shift_, std::move(due.messages), now);
   }
@@ -315,11 +318,27 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
 }
 
 // Even one that promises nothing is refused once the tenure is over, and shows a new leader who is there.
-void SpoolSender::send_silence(Shift& shift, Time now, bool is_routine) {
+Outgoing SpoolSender::silence_until(Shift& shift, Time now) const {
   Outgoing silence{.progress = Tag{}};
   if (destination_->identity().client_tags && Tag{now} > shift.tenure.first)
     silence.progress = shift.tenure.first = Tag{now};
-  is_routine ? destination_->remind(silence) : destination_->send({&silence, 1});
+  return silence;
+}
+
+Duration SpoolSender::remind() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);  // Its holder may be waiting for the disk.
+  if (!lock) return std::min(options_.progress_every, between_tries_to_remind);
+  if (!remind_at_) return options_.progress_every;
+  if (!shift_) return forever;
+  if (const Duration left = *remind_at_ - steady_time(); left > Duration{}) return left;
+  const bool is_routine = done_ == asked_ && !file_.is_in_doubt() && wall_time() < prune_at_;
+  if (is_routine && destination_->remind(silence_until(*shift_, destination_->now()))) {
+    remind_at_ = steady_time() + options_.progress_every;
+  } else {
+    remind_at_.reset();
+    changed_.notify_all();
+  }
+  return options_.progress_every;
 }
 
 void SpoolSender::sign_off(Sign why) {
@@ -332,8 +351,11 @@ void SpoolSender::sign_off(Sign why) {
 void SpoolSender::rest(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const bool is_awaited = shift_ && destination_->identity().client_tags;
-  changed_.wait_for(lock, stop, is_awaited ? options_.progress_every : longest_pause_of_spool,
-                    [&] { return done_ != asked_; });
+  remind_at_ = steady_time() + options_.progress_every;
+  const auto has_work = [&] { return done_ != asked_ || !remind_at_; };
+  is_awaited ? changed_.wait(lock, stop, has_work)
+             : changed_.wait_for(lock, stop, longest_pause_of_spool, has_work);
+  remind_at_.reset();
 }
 
 void SpoolSender::fail(const std::string& trouble, const std::stop_token& stop) {

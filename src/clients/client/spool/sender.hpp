@@ -75,7 +75,10 @@ class SpoolSender {
   void leave_out_unknown_fields(const Schema& of_port, SpoolFile::Message& message);
   bool set_aside_faulty(const Shift& shift, SpoolFile::Due& due);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
-  void send_silence(Shift& shift, Time now, bool is_routine);
+  Outgoing silence_until(Shift& shift, Time now) const;
+  /// On the client's thread, it makes the routine promises while the spool's own thread rests, since waking
+  /// that would cost more than all the rest of a promise. Returns how long until it is to run again.
+  Duration remind();
   void sign_off(Sign why);
   void prune();
   void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);
@@ -97,6 +100,7 @@ class SpoolSender {
   std::uint64_t asked_ = 1;  // Counts the calls that make work.
   std::uint64_t done_ = 0;   // All their work is done through this one.
   std::uint64_t progress_ = 0;
+  std::optional<Duration> remind_at_;  // A steady time, while the thread rests and leaves `shift_` alone.
   std::string trouble_;
 };
 
