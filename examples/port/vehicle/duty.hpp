@@ -64,6 +64,8 @@ struct Duty {
     using namespace std::chrono_literals;
     return time < commissioned || works_at(time + 500ms) || works_at(time - 100ms);
   }
+  /// What it costs its thread while a ship is in, in calm vehicles. Half of a tick is its readings.
+  [[nodiscard]] double peak_load() const { return 0.5 + 0.5 * (surges[0] + surges[1]) / 2; }
   /// Which of its zones it is in, or on its way to.
   [[nodiscard]] std::size_t goal(tw::Time time) const { return crossing.begun_by(time) % 2; }
 };

@@ -19,10 +19,12 @@ class Squad {
   // Otherwise the nodes' threads on this host would take its processor, even while others are idle.
   Squad() { std::ignore = thread_.make_realtime(); }
 
-  [[nodiscard]] bool is_full() const { return members_.size() == 100; }
+  /// Each turn of a thread has a price of its own, so it takes as many as keep it about half busy.
+  [[nodiscard]] bool is_full() const { return load_ >= 200; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
     const std::scoped_lock adding(billing_, driving_);
+    load_ += duty.peak_load();
     Member& member = members_.emplace_back(*this);
     member.connecting = std::jthread{[this, &terminal, duty, &member] {
       Hosted* const vehicle = &member.room.emplace(terminal, duty, thread_, decisions_, member.task);
@@ -117,6 +119,7 @@ class Squad {
   DecisionCounts decisions_;
   Figures figures_;
   std::vector<std::vector<Stretch>> stretches_;  // For each vehicle.
+  double load_ = 0;
   std::size_t connected_ = 0;
   tw::Duration origin_{};
   std::uint64_t datagrams_ = 0;
