@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
+#include <memory_resource>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -21,8 +21,6 @@
 #include "tagwarden/time.hpp"
 
 namespace tw {
-
-class RawRoamer;
 
 /// A device is owed one command each `period`, and each within `deadline` of its tag.
 struct CommandSchedule {
@@ -87,13 +85,12 @@ namespace detail {
 class Vigil {
  public:
   Vigil(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
-        std::shared_ptr<Crew> crew)
-      : fail_safe_(std::move(fail_safe)), crew_(std::move(crew)) {
-    const Duration start = boot_time();
-    for (const CommandSchedule& schedule : devices) {
-      devices_.emplace_back(CommandTimer{schedule, start});
+        std::shared_ptr<Crew> crew, std::pmr::memory_resource* memory)
+      : fail_safe_(std::move(fail_safe)),
+        crew_(std::move(crew)),
+        devices_(devices.begin(), devices.end(), memory) {
+    for (const CommandSchedule& schedule : devices)
       longest_stop_ = std::clamp(schedule.deadline / waits_in_a_deadline, longest_turn, longest_stop_);
-    }
     const std::scoped_lock lock(mutex_);
     wake_at(next_look());
   }
@@ -182,11 +179,6 @@ class Vigil {
     return true;
   }
 
-  /// Shows `note` the memory that a command for that device uses.
-  void show_memory(std::size_t position, const auto& note) const {
-    note(this, &devices_[position], alarm_.memory());
-  }
-
   std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
   std::function<bool(std::size_t)> lingers;
   std::function<bool(std::size_t)> fails;
@@ -198,7 +190,7 @@ class Vigil {
   static constexpr Duration between_looks = std::chrono::microseconds{100};
 
   struct Device {
-    explicit Device(CommandTimer its) : timer(its) {}
+    explicit Device(CommandSchedule schedule) : timer(schedule, boot_time()) {}
 
     CommandTimer timer;
     std::uint64_t stops = 0;               // How often its fail-safe has been asked for.
@@ -295,7 +287,7 @@ class Vigil {
   /// may stand behind them, and must still be on time.
   Duration longest_stop_ = std::chrono::seconds{1};
   std::mutex mutex_;
-  std::deque<Device> devices_;
+  std::pmr::vector<Device> devices_;
   std::size_t devices_stopping_ = 0;
   bool closing_ = false;
   std::atomic<bool> ending_ = false;
@@ -314,13 +306,17 @@ class Lookout {
   /// highest.
   Lookout(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
           std::function<void()> on_start = nullptr)
-      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe),
-                                       std::make_shared<Crew>(std::move(on_start)))) {}
+      : Lookout(std::make_shared<Crew>(std::move(on_start)), devices, std::move(fail_safe)) {}
 
-  /// Its calls take turns with those of the crew's other watchdogs.
+  /// Its calls take turns with those of the crew's other watchdogs. What a command reads is in `memory`.
+  // NOLINTBEGIN(performance-unnecessary-value-param): `new_object` moves them.
   Lookout(std::shared_ptr<Crew> crew, const std::vector<CommandSchedule>& devices,
-          std::function<void(std::size_t)> fail_safe)
-      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe), std::move(crew))) {}
+          std::function<void(std::size_t)> fail_safe,
+          std::pmr::memory_resource* memory = std::pmr::new_delete_resource())
+      : vigil_(std::pmr::polymorphic_allocator<>{memory}.new_object<Vigil>(devices, std::move(fail_safe),
+                                                                           std::move(crew), memory),
+               {memory}) {}
+  // NOLINTEND(performance-unnecessary-value-param)
 
   Lookout(CommandSchedule device, std::function<void()> fail_safe)
       : Lookout(std::vector{device}, [fire = std::move(fail_safe)](std::size_t) { fire(); }) {}
@@ -380,7 +376,11 @@ class Lookout {
   bool stop_all(Duration patience) { return vigil().stop_all(patience); }
 
  private:
-  friend class tw::RawRoamer;
+  struct Delete {
+    std::pmr::memory_resource* memory;
+
+    void operator()(Vigil* vigil) const { std::pmr::polymorphic_allocator<>{memory}.delete_object(vigil); }
+  };
 
   Vigil& vigil() {
     home_.require("watchdog");
@@ -388,7 +388,7 @@ class Lookout {
   }
 
   HomeProcess home_;
-  std::unique_ptr<Vigil> vigil_;
+  std::unique_ptr<Vigil, Delete> vigil_;
   std::unique_ptr<DutyAtSignal> duty_ =
       std::make_unique<DutyAtSignal>([vigil = vigil_.get()] { return vigil->has_stopped_all(); });
 };

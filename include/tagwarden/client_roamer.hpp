@@ -69,7 +69,7 @@ class RawRoamer {
   template <class T>
   void publish(RoamingPort<T> port, const std::type_identity_t<T>& value, Tag tag, Tag next) {
     Bytes encoded;  // The heap has warmer memory to give than a buffer of the roamer's own would be.
-    encoded.reserve(sizeof value);
+    encoded.reserve(std::min(sizeof value, quick_bytes));
     encode(encoded, value);
     send(port.place, encoded, tag, next);
   }
@@ -103,6 +103,8 @@ class RawRoamer {
  private:
   class Journey;
 
+  static constexpr std::size_t quick_bytes = 1024;  // Each thread keeps heap blocks up to this size at hand.
+
   std::unique_ptr<Journey> journey_;
 };
 
@@ -114,12 +116,19 @@ class Roamer : public RawRoamer {
          std::function<Command(const Command&, const Command&)> stricter,
          std::function<void(const Command&)> obey)
       : RawRoamer(std::move(client), std::move(options), schema_of<Command>(), facts_of<Command>(),
-                  [stricter = std::move(stricter), obey = std::move(obey)](std::span<const ByteView> latest) {
-                    auto command = from_message<Command>(latest.front());
-                    for (const ByteView other : latest.subspan(1))
-                      command = stricter(command, from_message<Command>(other));
-                    obey(command);
-                  }) {}
+                  [this](std::span<const ByteView> latest) { obey_strictest(latest); }),
+        stricter_(std::move(stricter)),
+        obey_(std::move(obey)) {}
+
+ private:
+  void obey_strictest(std::span<const ByteView> latest) const {
+    auto command = from_message<Command>(latest.front());
+    for (const ByteView other : latest.subspan(1)) command = stricter_(command, from_message<Command>(other));
+    obey_(command);
+  }
+
+  std::function<Command(const Command&, const Command&)> stricter_;
+  std::function<void(const Command&)> obey_;
 };
 
 }  // namespace tw

@@ -75,7 +75,6 @@ class Timekeeper {
     /// From `ring`, after which the timekeeper looks at the time anyway.
     void set_again(Duration time) { *time_ = time; }
     [[nodiscard]] Duration time() const { return *time_; }
-    [[nodiscard]] const auto* memory() const { return time_; }
 
     /// Gives the timekeeper the calling thread's priority, if that is higher, and its processors too.
     void lend_priority() const { keeper_->borrow_priority(); }

@@ -44,10 +44,7 @@ class Hosted {
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
 
   /// As a ClientTask::FetchAhead, once its own bytes have come.
-  [[nodiscard]] bool fetch_ahead(unsigned depth) const {
-    if (depth == 0) logbook_.fetch_ahead();
-    return vehicle_.roamer().fetch_ahead(depth);
-  }
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const { return vehicle_.roamer().fetch_ahead(depth); }
 
   /// Returns how long until it has a reading.
   tw::Duration drive() {

@@ -57,22 +57,27 @@ class Logbook {
     ++decisions.commands;
     if (!duty_.works_at(number * tick)) return;
     if (is_first_for(number)) ++decisions.received;
-    if (std::exchange(seat->last, number) + 1 != number) {
-      seat->stretch = stretches_.size();
-      stretches_.push_back({source.substr(0, source.rfind('.')), number});
+    if (seat->stretch.last + 1 != number || seat->stretch.seat.empty()) {
+      note_stretch(*seat, stretches_);
+      seat->stretch = {source.substr(0, source.rfind('.')), number};
     }
-    stretches_[seat->stretch].last = number;
+    seat->stretch.last = number;
   }
 
-  void fetch_ahead() const { __builtin_prefetch(stretches_.empty() ? nullptr : &stretches_.back()); }
-
   /// The nodes' report says at which tags a seat was informed.
-  [[nodiscard]] const std::vector<Stretch>& stretches() const { return stretches_; }
+  [[nodiscard]] std::vector<Stretch> stretches() const {
+    std::vector<Stretch> all = stretches_;
+    for (const Seat& seat : seats_) note_stretch(seat, all);
+    return all;
+  }
 
   /// A decision is on time if the command of every seat that counted was, and there was such a seat.
   void settle(tw::Time now, const auto& still_counts) {
-    const auto is_gone = [&](const Seat& seat) { return !still_counts(seat.pool); };
-    seats_.erase(std::ranges::remove_if(seats_, is_gone).begin(), seats_.end());
+    for (auto seat = seats_.begin(); seat != seats_.end();) {
+      const bool is_gone = !still_counts(seat->pool);
+      if (is_gone) note_stretch(*seat, stretches_);
+      seat = is_gone ? seats_.erase(seat) : seat + 1;
+    }
     while (true) {
       std::int64_t number = std::numeric_limits<std::int64_t>::max();
       for (const Seat& seat : seats_) {
@@ -94,9 +99,12 @@ class Logbook {
     std::string pool;
     std::int64_t counts_from = 0;
     boost::container::small_vector<std::int64_t, 8> on_time;  // Not yet settled.
-    std::int64_t last = std::numeric_limits<std::int64_t>::min();
-    std::size_t stretch = 0;
+    Stretch stretch;                                          // The latest, once it has a seat's name.
   };
+
+  static void note_stretch(const Seat& seat, std::vector<Stretch>& all) {
+    if (!seat.stretch.seat.empty()) all.push_back(seat.stretch);
+  }
 
   bool is_first_for(std::int64_t number) {
     if (number > newest_) received_ <<= number - std::exchange(newest_, number);

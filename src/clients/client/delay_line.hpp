@@ -1,9 +1,9 @@
 #pragma once
 
+#include <list>
 #include <random>
 
 #include "client/fetch_ahead.hpp"
-#include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_age.hpp"
 #include "tagwarden/client_rehearsal.hpp"
@@ -12,11 +12,18 @@ namespace tw::client {
 
 /// One direction of a BadRadio. Packets keep their order.
 class DelayLine {
+  struct Packet {
+    Duration due{};
+    net::Route route = net::Route::datagram;
+    DenseBytes bytes;
+  };
+  using Packets = std::list<Packet, DenseAllocator<Packet>>;
+
  public:
   /// What the lines of one thread share.
   struct Air {
     std::mt19937_64 random;
-    std::vector<DenseBytes> spare;  // The last is the likeliest to be in the cache.
+    Packets spare;  // The first is the likeliest to be in the cache.
   };
 
   /// Both outlive it.
@@ -32,14 +39,14 @@ class DelayLine {
     if (works_at <= now && packets_.empty() && !delays()) return false;
     const Duration jitter{
         std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(air_.random)};
-    Packet& held =
-        packets_.tail().emplace_back(Packet{std::max(now, works_at) + radio_.delay + jitter, route});
-    if (!air_.spare.empty()) {
-      held.bytes = std::move(air_.spare.back());
-      air_.spare.pop_back();
-    }
+    if (air_.spare.empty()) air_.spare.emplace_back();
+    Packet& held = air_.spare.front();
+    held.due = std::max(now, works_at) + radio_.delay + jitter;
+    held.route = route;
+    held.bytes.clear();
     append(held.bytes, packet);
-    if (packets_.size() == 1) due_ = held.due;
+    if (packets_.empty()) due_ = held.due;
+    packets_.splice(packets_.end(), air_.spare, air_.spare.begin());
     return true;
   }
 
@@ -47,33 +54,28 @@ class DelayLine {
   template <class Pass>
   void release(Duration now, Pass pass) {
     while (due_ <= now && !packets_.empty()) {
-      Packet& first = packets_.front();
-      pass(std::span{first.bytes}, first.route);
-      first.bytes.clear();
-      if (air_.spare.size() < most_spare) air_.spare.push_back(std::move(first.bytes));
-      packets_.pop_front();
+      pass(std::span{packets_.front().bytes}, packets_.front().route);
+      air_.spare.splice(air_.spare.begin(), packets_, packets_.begin());
+      if (air_.spare.size() > most_spare) air_.spare.pop_back();
       due_ = packets_.empty() ? forever : packets_.front().due;
     }
   }
 
   [[nodiscard]] bool delays() const { return radio_.delay + radio_.jitter > Duration{}; }
   [[nodiscard]] Duration due() const { return due_; }
-  void fetch_queue() const { prefetch<2>(packets_.begin()); }
-  void fetch_if_due(Duration now) const {
-    if (due_ <= now) prefetch_start(packets_.front().bytes, net::small_packet_bytes);
+  /// As fetch_ahead.hpp says, for a packet that is due by `now`.
+  void fetch_ahead(unsigned depth, Duration now) const {
+    if (due_ > now) return;
+    depth == 0 ? prefetch(&packets_.front())
+               : prefetch_start(packets_.front().bytes, net::small_packet_bytes);
   }
 
  private:
-  static constexpr std::size_t most_spare = 256;
-
-  struct Packet {
-    Duration due{};
-    net::Route route = net::Route::datagram;
-    DenseBytes bytes;
-  };
+  /// More than a thread of surging vehicles has in the air.
+  static constexpr std::size_t most_spare = 512;
 
   Duration due_ = forever;  // It spares a look at the queue, which is seldom in the cache.
-  net::FlatQueue<std::vector<Packet, DenseAllocator<Packet>>> packets_;
+  Packets packets_;
   const BadRadio& radio_;
   Air& air_;
 };

@@ -237,6 +237,7 @@ bool HeldSeat::fetch_ahead(unsigned depth) const {
 
 bool HeldSeat::fetch_for_arrival(unsigned depth) const {
   if (depth == 0) return fetch_ahead(depth);
+  for (const void* const part : woken_) prefetch<3>(part);
   const std::scoped_lock lock(mutex_);
   core_.fetch_for_commands();
   return false;
@@ -300,7 +301,9 @@ void HeldSeat::on_tick(ByteView frame) {
   if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true)) call_->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();
-  if (has_commands && on_arrival_) on_arrival_();
+  if (!has_commands || !on_arrival_) return;
+  on_arrival_();
+  woken_ = thread_.last_woken;
 }
 
 void HeldSeat::on_reply(const protocol::Reply& reply) {

@@ -125,6 +125,7 @@ class HeldSeat : public Dense {
   Tag first_tag_;
   SeatCore core_;
   const std::function<void()> on_arrival_;
+  std::array<const void*, 2> woken_{};  // By that, most likely.
   CommandTally tally_;
   Duration report_at_ = forever;
   std::shared_ptr<SharedReleases> releases_;

@@ -76,6 +76,11 @@ class IoThread {
     if (!member.is_linked()) stirred_.at(static_cast<std::size_t>(work)).push_back(member);
   }
 
+  /// Only this thread counts, so it need not lock the bus.
+  void count_datagram() {
+    datagrams.store(datagrams.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+
   [[nodiscard]] bool is_this_one() const { return id_ == std::this_thread::get_id(); }
 
   /// Runs `work` on the thread, and waits for its result.
@@ -98,6 +103,8 @@ class IoThread {
   Bytes arrived;  // Room for the frames of one packet.
   Bytes scratch;  // And for one that is about to be sent.
   std::size_t clients = 0;
+  /// What the last `ClientTask::wake` on this thread has read, for its caller to fetch ahead next time.
+  std::array<const void*, 2> last_woken{};
   std::atomic<std::uint64_t> datagrams = 0;
   os::GovernedPriority priority;
   std::array<std::weak_ptr<detail::Crew>, 2> crews;  // For its roamers' fail-safes: ordinary, and real-time.

@@ -212,7 +212,7 @@ void NodeTunnel::close_socket() {
 
 bool NodeTunnel::read_datagrams() {
   return thread_.reader.read(socket_, [this](std::span<std::uint8_t> datagram, const auto& /*from*/) {
-    thread_.datagrams.fetch_add(1, std::memory_order_relaxed);
+    thread_.count_datagram();
     on_packet(datagram, Route::datagram);
   });
 }
@@ -333,15 +333,15 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
   const bool receives = arriving_.due() <= now || (has_datagrams() && !arriving_.delays());
   const bool writes = ticks_at_ <= now;
   if (depth == 1) {
-    if (writes || leaving_.due() <= now) leaving_.fetch_queue();
-    if (receives || has_datagrams()) arriving_.fetch_queue();
+    leaving_.fetch_ahead(0, now);
+    arriving_.fetch_ahead(0, now);
     if (!receives && !writes) return leaving_.due() <= now;
     prefetch_between(&heard_at_, reinterpret_cast<const char*>(&tunnel_) + net::Tunnel::tick_bytes);
     return true;
   }
   if (depth == 2) {
-    leaving_.fetch_if_due(now);
-    arriving_.fetch_if_due(now);
+    leaving_.fetch_ahead(1, now);
+    arriving_.fetch_ahead(1, now);
     if (!receives && !writes) return false;
     if (node_) prefetch(&node_->lapsed);
   }
@@ -350,8 +350,10 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
     if (depth == 2) {
       prefetch(reinterpret_cast<const char*>(call.get()) - 1);
       prefetch_all(call.get());
-      has_more = receives;
-    } else if (call->line && call->handlers.fetch_ahead) {
+      has_more = true;
+    } else if (call->line) {
+      if (depth == 3) call->line->fetch_ahead();
+      if (!receives || !call->handlers.fetch_ahead) continue;
       has_more |= call->handlers.fetch_ahead(depth - 3);
     }
   }
@@ -359,21 +361,25 @@ bool NodeTunnel::fetch_ahead(unsigned depth, Duration now) const {
 }
 
 void NodeTunnel::take_turn(bool has_datagrams) {
-  const std::shared_ptr<NodeTunnel> self = shared_from_this();
+  // A handler may drop the last call. Counting an owner waits for all stores, so it is spared if none can
+  // run.
+  std::shared_ptr<NodeTunnel> self;
+  if (has_datagrams && !arriving_.delays()) self = shared_from_this();
   for (int reads = 0; has_datagrams && reads < most_reads && read_datagrams();) ++reads;
   const Duration now = steady_time();
+  if (arriving_.due() <= now) self = shared_from_this();
   arriving_.release(now, std::bind_front(&NodeTunnel::receive, this));
   unlink();
   if (ended_) return;
   const bool writes = std::exchange(has_news_, false) || now >= writes_at_;
   if (!is_set_up_) ticks_at_ = forever;
   const bool ticks = now >= ticks_at_;
-  if ((writes || ticks) && has_lapsed()) return end(lapsed_node);
+  if ((writes || ticks) && has_lapsed()) return shared_from_this()->end(lapsed_node);
   leaving_.release(now, std::bind_front(&NodeTunnel::transmit, this));
   if (writes) write_packets(steady_time());
   if (ticks) write_ticks(steady_time());
   if (std::exchange(has_stream_packets_, false)) connection_->flush();
-  if (writes || ticks) note_send_error(thread_.writer.send(socket_));
+  if (!thread_.writer.bytes().empty()) note_send_error(thread_.writer.send(socket_));
   const Duration due = std::min({writes_at_, ticks_at_, leaving_.due(), arriving_.due()});
   next_work_ = due == leaving_.due() ? Work::sending : due == arriving_.due() ? Work::opening : Work::writing;
   alarm_.set_for(Instant{due});
@@ -416,7 +422,7 @@ void NodeTunnel::write_ticks(Duration now) {
 void NodeTunnel::launch(std::size_t start, Route route, Duration now) {
   Bytes& out = thread_.writer.bytes();
   const ByteView packet = ByteView{out}.subspan(start);
-  if (route == Route::datagram) thread_.datagrams.fetch_add(1, std::memory_order_relaxed);
+  if (route == Route::datagram) thread_.count_datagram();
   if (leaving_.takes(packet, route, now)) return out.resize(start);
   if (route == Route::stream) {
     transmit(packet, route);

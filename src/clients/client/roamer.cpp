@@ -137,7 +137,7 @@ class RawRoamer::Journey : public Dense {
       most_pools + 1;  // And the one that lapses once, after the start.
   static constexpr Duration between_tries = std::chrono::milliseconds{100};
 
-  using WatchdogMemory = std::array<const void*, first_command + 2>;  // Each device's timer, and the alarm.
+  static constexpr std::size_t watchdog_bytes = 840;  // The heap would give it any more that it needs.
 
   /// One of the watchdog's devices.
   struct Watch {
@@ -237,22 +237,8 @@ class RawRoamer::Journey : public Dense {
     stay.seat->begin({promised_.data(), promised_.size()});
   }
 
-  /// Following its pointers at each command would wait for each of them.
-  [[nodiscard]] WatchdogMemory find_watchdog_memory() const {
-    WatchdogMemory found;
-    for (std::size_t device = 0; device <= first_command; ++device) {
-      watchdog_.vigil_->show_memory(device, [&](const auto* /*vigil*/, const void* timer, const void* alarm) {
-        found.at(device) = timer;
-        found.back() = alarm;
-      });
-    }
-    return found;
-  }
-
   void fetch_for_command(const Watch& watch) const {
-    prefetch_all(watchdog_.vigil_.get());
-    for (const void* part : watchdog_memory_) prefetch(part);
-    prefetch<2>(static_cast<const char*>(watchdog_memory_.at(&watch - watches_.data())) + cache_line_bytes);
+    client::prefetch_start(watchdog_room_, watchdog_room_.size());
     prefetch(watch.latest.data());
     client_.hub_->fetch_clock();
   }
@@ -355,9 +341,11 @@ class RawRoamer::Journey : public Dense {
   std::stop_source closing_;
   client::SeatsInCommon common_;
   std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(common_.options);
+  std::array<std::uint8_t, watchdog_bytes> watchdog_room_{};
+  std::pmr::monotonic_buffer_resource watchdog_memory_{watchdog_room_.data(), watchdog_room_.size(),
+                                                       std::pmr::new_delete_resource()};
   detail::Lookout watchdog_{choose_crew(), schedules_for(common_.options.schedule),
-                            [this](std::size_t device) { lapse(device); }};
-  const WatchdogMemory watchdog_memory_ = find_watchdog_memory();
+                            [this](std::size_t device) { lapse(device); }, &watchdog_memory_};
   std::list<Stay, DenseAllocator<Stay>> stays_;
   const Time started_ = client_.now();
   client::SeatSearch search_{client_.hub_, common_.options.holder, closing_.get_token()};

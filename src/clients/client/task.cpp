@@ -57,8 +57,12 @@ ClientTask::~ClientTask() {
 
 void ClientTask::wake() {
   thread_->home.require("client thread");
-  if (thread_->is_this_one()) return running_->wake();
-  boost::asio::post(thread_->io, [running = running_] { running->wake(); });
+  if (!thread_->is_this_one()) {
+    boost::asio::post(thread_->io, [running = running_] { running->wake(); });
+    return;
+  }
+  thread_->last_woken = {this, running_.get()};
+  running_->wake();
 }
 
 }  // namespace tw
