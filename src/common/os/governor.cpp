@@ -7,16 +7,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration between_reviews = 200ms;
+constexpr Duration between_reviews = 100ms;
 /// A look at how the others fare costs a wake-up, so only a thread that may be starving them takes any.
-constexpr Duration work_between_looks = 2ms;
+constexpr Duration work_between_looks = 3ms;
 
-/// A gap must be longer than the turns that run on into it, and too short to pass for a leader's silence.
+/// Linux gives normal threads a twentieth of each processor in any case. If they have not had it within a
+/// second they get it in one piece, and the real-time threads there stand for 50 ms. The gap gives a little
+/// more, in pieces that deadlines can bear. A wider one makes them miss (journal/full-size.md).
 constexpr Duration between_gaps = 40ms;
-constexpr Duration widest_gap = 12ms;
-/// Normal threads can wait out a short surge better than deadlines can bear a wide gap.
-constexpr Duration widening = 500us;
-constexpr Duration narrowing = 2ms;
+constexpr Duration gap = 3ms;
+/// The gap itself relieves them, so one good review proves little.
+constexpr Duration gaps_outlast_starving = 600ms;
 
 /// A thread that never sleeps also rests for one part in so many. Otherwise the kernel's own threads on that
 /// processor would starve, or the kernel would stop it for 50 ms in each second.
@@ -30,13 +31,13 @@ constexpr Duration most_saved_rest = 5ms;
 Duration Governor::account(Duration working, Duration sleeping, Duration now) {
   sums_.sleeping += sleeping;
   worked_since_look_ += working;
-  if (is_to_blame_ && worked_since_look_ >= work_between_looks) {
+  if (has_a_part_ && worked_since_look_ >= work_between_looks) {
     worked_since_look_ = {};
     sums_.normal_waited = host_.normal_waited();
   }
   if (now / between_reviews != sums_.at / between_reviews) review(now);
   owed_rest_ = std::clamp(owed_rest_ + working / work_per_rest - sleeping, -most_saved_rest, 2 * one_rest);
-  if (const Duration left = between_gaps - now % between_gaps; left <= gap_) {
+  if (const Duration left = between_gaps - now % between_gaps; left <= gap && now < gaps_until_) {
     owed_rest_ -= left;
     return left;
   }
@@ -48,15 +49,18 @@ void Governor::review(Duration now) {
   sums_.at = now;
   sums_.kept_waiting = host_.kept_waiting();
   // Only other real-time threads can keep it waiting. If they do not, normal threads wait for each other.
-  is_to_blame_ = sums_.kept_waiting - at_review_.kept_waiting > elapsed / 8 ||
-                 sums_.sleeping - at_review_.sleeping < elapsed / 20;
+  const Duration kept_waiting = sums_.kept_waiting - at_review_.kept_waiting;
+  const bool never_sleeps = sums_.sleeping - at_review_.sleeping < elapsed / 20;
+  has_a_part_ = kept_waiting > elapsed / 64 || never_sleeps;
   // A thread that only wakes is served long before those that have work to do.
-  const Duration bearable_wait = elapsed / (is_host_full() ? 16 : 2);
-  const bool do_others_wait = is_to_blame_ && sums_.normal_waited - at_review_.normal_waited > bearable_wait;
+  const Duration bearable_wait = now < gaps_until_ ? elapsed / 16 : elapsed / 3;
+  const bool do_others_wait = has_a_part_ && sums_.normal_waited - at_review_.normal_waited > bearable_wait;
   if (do_others_wait) sums_.idle = host_.idle_time();
-  // If processors stand idle, they only wait for the next gap, which is wider than they need.
-  const bool is_starving = do_others_wait && sums_.idle - at_review_.idle < elapsed / 32;
-  gap_ = std::clamp(gap_ + (is_starving ? widening : -narrowing), Duration{}, widest_gap);
+  // If processors stand idle, they only wait for the next gap.
+  if (do_others_wait && sums_.idle - at_review_.idle < elapsed / 32) {
+    gaps_until_ = now + gaps_outlast_starving;
+    if (kept_waiting > elapsed / 8 || never_sleeps) full_until_ = gaps_until_;
+  }
   at_review_ = sums_;
 }
 

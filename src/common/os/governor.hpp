@@ -11,8 +11,8 @@ namespace tw::os {
 /// bulk shards, see a stop through, and hold locks that it needs.
 ///
 /// Many threads can fill a host though each of them sleeps often. Whatever one gave up alone, the others
-/// would take. So they all rest at the same moments of the host's clock, in a *gap* that widens while normal
-/// threads starve.
+/// would take. So they all rest at the same moments of the host's clock, in a *gap*, while normal threads
+/// starve.
 class Governor {
  public:
   struct Host {
@@ -31,7 +31,8 @@ class Governor {
   Duration account(Duration working, Duration sleeping, Duration now);
   /// A rest took that much longer than it was to.
   void credit(Duration overslept) { owed_rest_ -= overslept; }
-  [[nodiscard]] bool is_host_full() const { return gap_ > Duration{}; }
+  /// Normal threads starve, and this one is short of a processor too.
+  [[nodiscard]] bool is_host_full() const { return sums_.at < full_until_; }
 
  private:
   /// Running totals.
@@ -50,8 +51,9 @@ class Governor {
   Sums at_review_;
   Duration worked_since_look_{};
   Duration owed_rest_{};
-  Duration gap_{};
-  bool is_to_blame_ = false;  // At the last review.
+  Duration gaps_until_{};
+  Duration full_until_{};
+  bool has_a_part_ = false;  // In filling the host, at the last review.
 };
 
 }  // namespace tw::os

@@ -65,26 +65,34 @@ TEST_F(Governing, AWorkerThatNeverSleepsRestsLittleWhileNormalThreadsRun) {
 TEST_F(Governing, OneThatSleepsOftenAndIsNotKeptWaitingWakesNobodyToSeeHowOthersFare) {
   run(1s, calm);
   looks_ = 0;
-  run(5s, {.working = 0.6, .kept_waiting = 0.05});
+  run(5s, {.working = 0.6, .kept_waiting = 0.01});
   EXPECT_EQ(looks_, 0);
 }
 
-TEST_F(Governing, OneThatStarvesThemYieldsMoreAndMoreAndStopsWithinTwoSecondsOfTheCause) {
+TEST_F(Governing, OneThatStarvesThemSoonYieldsMoreThanTheKernelWouldTakeAndStopsWithinASecondOfTheCause) {
   for (const Weather weather : {Weather{.normal_waits = 1}, full_host}) {
-    EXPECT_LT(run(1s, weather), 0.07);
+    run(1s, calm);
+    run(400ms, weather);
     EXPECT_TRUE(governor_.is_host_full());
-    run(5s, weather);
-    EXPECT_NEAR(run(10s, weather), 0.3, 0.02);
-    run(1500ms, calm);
+    EXPECT_NEAR(run(400ms, weather), 0.075, 0.015);
+    EXPECT_NEAR(run(10s, weather), 0.075, 0.01);
+    run(900ms, calm);
     EXPECT_FALSE(governor_.is_host_full());
     EXPECT_EQ(run(1s, calm), 0);
   }
 }
 
+TEST_F(Governing, OneThatHardlyWaitsItselfKeepsTheGapTooButIsNotCrowded) {
+  const Weather nearly_full{.working = 0.3, .kept_waiting = 0.03, .normal_waits = 1};
+  run(1s, calm);
+  run(400ms, nearly_full);
+  EXPECT_NEAR(run(10s, nearly_full), 0.075, 0.01);
+  EXPECT_FALSE(governor_.is_host_full());
+}
+
 TEST_F(Governing, OnceTheHostIsFullAShorterWaitKeepsTheGapOpen) {
   run(1s, full_host);
-  run(5s, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.3});
-  EXPECT_NEAR(run(1s, full_host), 0.3, 0.02);
+  EXPECT_NEAR(run(5s, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 0.3}), 0.075, 0.01);
 }
 
 TEST_F(Governing, ThreadsThatFillTheHostBetweenThemRestAtTheSameMoments) {
@@ -102,7 +110,7 @@ TEST_F(Governing, ThreadsThatFillTheHostBetweenThemRestAtTheSameMoments) {
 }
 
 TEST_F(Governing, NormalThreadsThatWaitForEachOtherOrBesideIdleProcessorsAreNotStarvedByIt) {
-  EXPECT_EQ(run(10s, {.working = 0.8, .kept_waiting = 0.05, .normal_waits = 1}), 0);
+  EXPECT_EQ(run(10s, {.working = 0.8, .kept_waiting = 0.01, .normal_waits = 1}), 0);
   run(10s, full_host);
   run(1500ms, {.working = 0.2, .kept_waiting = 0.7, .normal_waits = 1, .idle = 0.1});
   EXPECT_FALSE(governor_.is_host_full());
