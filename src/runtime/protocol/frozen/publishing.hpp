@@ -152,19 +152,19 @@ struct TellMisfit {
   std::string reason;
 };
 
+/// A replay is compared against this. `digest_of` says how it is made.
+struct SavedDigest {
+  std::uint64_t first = 0;
+  std::uint64_t sum = 0;
+  std::uint64_t first_number = 0;
+  std::uint64_t numbers = 0;
+};
+
 /// What a session has saved on one port. An item is a message, or a declaration of progress alone.
 struct SavedItems {
-  /// A replay is compared against this. `digest_of` says how it is made.
-  struct Digest {
-    std::uint64_t first = 0;
-    std::uint64_t sum = 0;
-    std::uint64_t first_number = 0;
-    std::uint64_t numbers = 0;
-  };
-
   std::uint32_t federate = 0;
   std::uint64_t items = 0;
-  std::optional<Digest> digest;  // None if any of them had no Mark.
+  std::optional<SavedDigest> digest;  // None if any of them had no Mark.
   std::uint64_t messages = 0;
   std::uint64_t declarations = 0;
   std::optional<std::array<std::uint64_t, 3>> bookmark;  // Only early MQTT bridges left one.
