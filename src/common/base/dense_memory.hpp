@@ -28,8 +28,10 @@ struct DenseAllocator {
   template <class Other>
   DenseAllocator(const DenseAllocator<Other>& /*other*/) {}  // NOLINT(*-explicit-*)
 
+  // NOLINTBEGIN(*-sizeof-expression, *-implicit-pointer-conversion): T may be a pointer.
   T* allocate(std::size_t count) { return static_cast<T*>(take_dense(count * sizeof(T))); }
   void deallocate(T* block, std::size_t count) { give_back_dense(block, count * sizeof(T)); }
+  // NOLINTEND(*-sizeof-expression, *-implicit-pointer-conversion)
   bool operator==(const DenseAllocator&) const = default;
 };
 
