@@ -7,6 +7,7 @@
 #include "client/give_up.hpp"
 #include "client/known_names.hpp"
 #include "client/node_call.hpp"
+#include "client/trace.hpp"
 #include "os/rest.hpp"
 #include "trust/thread_state.hpp"
 
@@ -72,6 +73,7 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, Await
       !(radio.loss >= 0 && radio.loss <= 1))
     throw ClientError("a rehearsed delay or jitter must be from 0 to 1min, and a loss from 0 to 1");
   const std::future<void> ready = ready_.get_future();
+  if (credentials_) trace(credentials_->holder().name, "hub");
   run([&] { begin(seeds); });
   const Instant deadline = instant_in(options_.timeout);
   const Instant began = steady_now();
@@ -103,7 +105,8 @@ void Hub::begin(const std::vector<Address>& seeds) {
                                     for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
                                   },
                               .troubled = [this](const std::string& trouble) { report(trouble); },
-                              .shut_out = [this] { shut_out_ = true; }});
+                              .shut_out = [this] { shut_out_ = true; }},
+      awaits_ == Awaits::any_node ? std::optional{allowed_levels()} : std::nullopt);
   if (credentials_) refresh_.emplace(io_, [this] { refresh_credentials(); }).set(1s);
 }
 
@@ -286,7 +289,7 @@ Expected Hub::ask_around(const protocol::Question& question) {
     if (node.retired) continue;
     if (thread_gives_up.stop_requested()) throw Unavailable("it has been given up");
     try {
-      return NodeCall{{node.host, node.port}, credentials_, 5s}.ask<Expected>(question);
+      return NodeCall{{node.host, node.port}, credentials_, 5s, topology().levels}.ask<Expected>(question);
     } catch (const Unavailable&) {
       unheard = std::current_exception();
     } catch (const ClientError& error) {
@@ -298,8 +301,8 @@ Expected Hub::ask_around(const protocol::Question& question) {
   throw ClientError(fmt::format("{} ({})", outdated_client, refusal));
 }
 
-protocol::GenerationEnd Hub::end_of(std::uint32_t generation, const std::string& session) {
-  auto end = ask_around<protocol::GenerationEnd>(protocol::GetGenerationEnd{generation, session});
+protocol::GenerationEnded Hub::end_of(std::uint32_t generation, const std::string& session) {
+  auto end = ask_around<protocol::GenerationEnded>(protocol::GetGenerationEnd{generation, session});
   if (!end.stop) throw ClientError(outdated_client);
   return end;
 }
