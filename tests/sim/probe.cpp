@@ -26,6 +26,7 @@ class ProbedLog final : public storage::Log {
     log_->append(std::move(entry));
   }
   void keep_cached_from(Index index) override { log_->keep_cached_from(index); }
+  void set_syncs_awaited(bool awaited) override { log_->set_syncs_awaited(awaited); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);
     log_->truncate_after(index);

@@ -77,6 +77,12 @@ void Leadership::advance_commit() {
     local_.commit(on_a_majority);
 }
 
+bool Leadership::awaits_own_sync() const {
+  const auto is_ahead = [this](const Follower& peer) { return peer.counted > local_.committed(); };
+  return !local_.has_room() ||
+         std::cmp_greater_equal(std::ranges::count_if(followers_, is_ahead), local_.settings().supporters());
+}
+
 Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
   std::uint32_t stand_ins = 0;
   std::uint32_t ahead = 0;

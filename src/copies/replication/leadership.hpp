@@ -24,6 +24,8 @@ class Leadership {
   /// It has heard no majority for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
   [[nodiscard]] bool accepts_proposals() const;
+  /// Its own sync commits nothing until followers have the entry too, and their answers bring a step anyway.
+  [[nodiscard]] bool awaits_own_sync() const;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const;
   [[nodiscard]] Status status() const;
 

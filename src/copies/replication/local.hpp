@@ -94,6 +94,7 @@ class Local {
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
+  void set_syncs_awaited(bool awaited) { log_.set_syncs_awaited(awaited); }
   /// Of the entries that the log holds there. Nothing while one is being read.
   std::optional<std::vector<EntryStamp>> read_stamps(const StampPlaces& places);
   void append(storage::Entry entry);

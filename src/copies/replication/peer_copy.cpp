@@ -460,6 +460,7 @@ Duration PeerCopy::poll(Duration now) {
   if (!leading()) poll_as_follower();
   if (leading()) poll_as_leader();
   check_role();
+  local_.set_syncs_awaited(!leading() || as<Leadership>().awaits_own_sync());
   const Duration wake = local_.end_poll();
   lookout_.end_poll(wake);
   return wake;

@@ -75,6 +75,17 @@ class Background {
   void report(const Progress& progress) {
     tell([&] { news_.progress = progress; });
   }
+  /// For progress that is new only in the entries that are synced.
+  void report_synced(const Progress& progress) {
+    add([&] { news_.progress = progress; });
+    if (syncs_awaited_ && wake_) wake_();
+  }
+  void set_syncs_awaited(bool awaited) {
+    if (awaited == syncs_awaited_) return;
+    syncs_awaited_ = awaited;
+    // A sync may have ended since the owner last polled.
+    if (awaited && has_news_ && wake_) wake_();
+  }
   void report(Fetched fetched) {
     tell([&] { news_.fetched.push_back(std::move(fetched)); });
   }
@@ -117,12 +128,15 @@ class Background {
   }
 
   template <class Change>
+  void add(Change change) {
+    const std::lock_guard lock{mutex_};
+    change();
+    has_news_ = true;
+  }
+
+  template <class Change>
   void tell(Change change) {
-    {
-      const std::lock_guard lock{mutex_};
-      change();
-      has_news_ = true;
-    }
+    add(change);
     if (wake_) wake_();
   }
 
@@ -131,6 +145,7 @@ class Background {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::atomic<bool> failed_ = false;
   std::atomic<bool> has_news_ = false;
+  std::atomic<bool> syncs_awaited_ = true;
   InheritingMutex mutex_;
   News news_;
 };

@@ -110,6 +110,8 @@ class Log {
   virtual std::optional<Entry> read(Index index) = 0;
   /// A reader that follows the log has got this far. Later entries stay in memory for longer than others.
   virtual void keep_cached_from(Index /*index*/) {}
+  /// While this is false, newly synced entries alone do not wake the owner. `poll` still finds them.
+  virtual void set_syncs_awaited(bool /*awaited*/) {}
 
   /// `entry.index` is last + 1.
   virtual void append(Entry entry) = 0;

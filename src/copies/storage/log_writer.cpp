@@ -526,7 +526,12 @@ void LogWriter::report() {
   progress_.first = state_.first;
   progress_.synced = tail().last;
   progress_.stored_bytes = catalog_.stored_bytes();
-  if (progress_ != std::exchange(reported_, progress_)) background_.report(progress_);
+  Progress before = std::exchange(reported_, progress_);
+  if (progress_ == before) return;
+  const bool has_synced = std::exchange(before.synced, progress_.synced) < progress_.synced;
+  before.stored_bytes = progress_.stored_bytes;
+  before.free_bytes = std::min(before.free_bytes, progress_.free_bytes);
+  has_synced && progress_ == before ? background_.report_synced(progress_) : background_.report(progress_);
 }
 
 }  // namespace tw::storage

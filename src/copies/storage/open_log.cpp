@@ -77,6 +77,7 @@ class DiskLog final : public Log {
   }
 
   void keep_cached_from(Index index) override { cached_from_ = index; }
+  void set_syncs_awaited(bool awaited) override { background_.set_syncs_awaited(awaited); }
 
   void append(Entry entry) override {
     invariant(entry.index == last_ + 1, "entries are appended in order");

@@ -87,12 +87,14 @@ void Standby::end_run(Duration now) {
       now + std::min(covered * (heir_wait_ / runs_in_wait).count() / took.count(), longest_gathering);
 }
 
-Duration Standby::keep_warm(Clock& clock) {
-  const Duration began = clock.monotonic();
+Duration Standby::replays_at(Duration now) const {
   // A leader that has broken its promise may be gone, and the rest of the wait is enough to catch up.
   const Duration overdue_at = heard_leader_at_ + spec_.heartbeat() / 2 + heir_wait_ / runs_in_wait;
-  if (began < std::min(gathers_until_, overdue_at)) return overdue_at - began;
-  if (began < next_portion_at_) return next_portion_at_ - began;
+  return now < std::min(gathers_until_, overdue_at) ? overdue_at : next_portion_at_;
+}
+
+Duration Standby::keep_warm(Clock& clock) {
+  const Duration began = clock.monotonic();
   gathers_until_ = Duration::min();
   const bool had_begun = rebuilder_.has_read();
   const Duration busy_before = clock.busy();

@@ -41,6 +41,8 @@ class Standby {
 
   [[nodiscard]] bool has_heir() const { return heir_wait_ > Duration{}; }
   [[nodiscard]] bool has_entries_to_replay() const;
+  /// When it will go on with those.
+  [[nodiscard]] Duration replays_at(Duration now) const;
   /// Replays a portion of those. Returns how long it can wait.
   Duration keep_warm(Clock& clock);
 

@@ -319,6 +319,8 @@ bool Replica::catch_up(Time heard) {
 
 Duration Replica::keep_warm(bool at_once) {
   if (!takes_part() || !takeover_.standby().has_entries_to_replay()) return forever;
+  const Duration now = copy_.monotonic();
+  if (const Duration at = takeover_.standby().replays_at(now); at > now) return at - now;
   if (!at_once) return {};
   Duration wait{};
   long_work_.replay([&] { wait = takeover_.standby().keep_warm(copy_.clock.source()); });
