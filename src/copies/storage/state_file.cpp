@@ -89,10 +89,13 @@ void StateFile::mark(const Tail& tail) {
 }
 
 // Whole blocks, or the cache would first have to read a block that may be unreadable.
-void StateFile::write_slot(File& file, std::size_t slot, Bytes sealed) const {
+void StateFile::write_slot(File& file, std::size_t slot, ByteView sealed) const {
   invariant(sealed.size() <= slot_bytes_, "the state fits its slot");
-  sealed.resize(round_up(sealed.size(), block_bytes_), 0);
-  file.write(slot * slot_bytes_, sealed);
+  // Every commit comes here, and `resize` would fill the block byte by byte.
+  Bytes blocks(round_up(sealed.size(), block_bytes_));
+  std::memset(blocks.data(), 0, blocks.size());
+  std::ranges::copy(sealed, blocks.data());
+  file.write(slot * slot_bytes_, blocks);
 }
 
 }  // namespace tw::storage

@@ -68,7 +68,7 @@ class StateFile {
   void sync_mark() { mark_file_->sync(); }
 
  private:
-  void write_slot(File& file, std::size_t slot, Bytes sealed) const;
+  void write_slot(File& file, std::size_t slot, ByteView sealed) const;
 
   std::unique_ptr<File> file_;
   std::unique_ptr<File> mark_file_;  // The same file. A failed sync is reported once to each who opened it.

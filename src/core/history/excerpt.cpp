@@ -6,24 +6,10 @@
 namespace tw::history {
 namespace {
 
-class Clipper {
- public:
-  explicit Clipper(Writer& kept) : kept_(kept) {}
-
-  void operator()(const ClockReading& reading) { clock_ = reading.now; }
-
-  template <class Note>
-  requires is_noteworthy<Note> || std::same_as<Note, Bearing> || std::same_as<Note, Passage>
-  void operator()(const Note& note) {
-    if (clock_) kept_.clock(*clock_);
-    clock_.reset();
-    kept_.note(note);
-  }
-
- private:
-  Writer& kept_;
-  std::optional<Time> clock_;  // Not written yet.
-};
+/// By position in Note.
+constexpr auto is_excerpted = []<class... Each>(const std::variant<Each...>*) {
+  return std::array{(is_noteworthy<Each> || std::same_as<Each, Bearing> || std::same_as<Each, Passage>)...};
+}(static_cast<const Note*>(nullptr));
 
 }  // namespace
 
@@ -58,7 +44,17 @@ IncidentPage read_page(ByteView payload) {
 Bytes excerpt_of(ByteView batch) {
   const BatchHeader header = take_header(batch);
   Writer kept;
-  scan_records(batch, Clipper{kept});
+  std::optional<Time> clock;  // Not written yet.
+  const auto read_clock = [&](const ClockReading& reading) { clock = reading.now; };
+  // Each copy does this for every entry of a late shard, so the notes are not decoded.
+  for (Reader reader{batch}; !reader.done();) {
+    const ByteView before = reader.last_note().body;
+    reader.next(read_clock);
+    const RawNote& note = reader.last_note();
+    if (note.body.data() == before.data() || !is_excerpted[note.id % note_ids_per_format]) continue;
+    if (clock) kept.clock(*std::exchange(clock, std::nullopt));
+    kept.copy(note);
+  }
   return kept.seal(header);
 }
 
