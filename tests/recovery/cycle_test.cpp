@@ -227,6 +227,23 @@ TEST_F(SharedTicks, WorkWhoseSlackATakeoverNeedsDoesNotWaitForThat) {
   EXPECT_LT(longest_lag("adder"), 1500us);
 }
 
+TEST(OwnSync, CommitsAtOnceWhenAFollowerWasQuicker) {
+  sim::Cluster cluster{R"(federate.counter = { type = "Counter", pin = 0 }
+                          budget.soon = { federates = "counter", within = "40ms" })",
+                       catalog_of<Counter>(), 3, 3};
+  cluster.start_all();
+  cluster.run_until(1s);
+  cluster.kill(2);
+  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = 3ms;
+  cluster.host(1).fastest_sync = cluster.host(1).slowest_sync = 5us;
+  cluster.run_until(1100ms);
+  cluster.happenings.releases.clear();
+  cluster.run_until(1200ms);
+  ASSERT_GE(cluster.happenings.releases.size(), 9U);
+  for (const sim::Happenings::Release& release : cluster.happenings.releases)
+    EXPECT_LT(release.time - release.tag.time, 4ms);
+}
+
 TEST(ManyLinks, TheParcelsOfATickShareEntries) {
   // Twelve nodes each send one every 10 ms, spread over that time.
   std::string file = R"(budget.soon = { federates = "reader", within = "40ms" }

@@ -47,6 +47,26 @@ TEST_F(SimulatedLog, WakesItsOwnerAndThenGoesQuiet) {
   EXPECT_FALSE(runner.has_job() || runner.has_paused_job());
 }
 
+TEST_F(SimulatedLog, LetsAnOwnerSleepThroughSyncsThatItDoesNotAwait) {
+  int wakes = 0;
+  options.wake = [&] { ++wakes; };
+  reopen();
+  log->set_syncs_awaited(false);
+  commit_through(1);
+  EXPECT_EQ(log->synced(), 1);
+  EXPECT_EQ(wakes, 0);
+
+  log->append(sample_entry(2));
+  runner.step(JobLane::sync);
+  log->set_syncs_awaited(true);
+  EXPECT_EQ(wakes, 1) << "that sync ended after the last poll";
+
+  log->set_syncs_awaited(false);
+  log->save_ballot({.term = 2});
+  settle();
+  EXPECT_GT(wakes, 1);
+}
+
 TEST_F(SimulatedLog, SyncsGoOnWhileTheOtherLanesAreStuck) {
   for (Index index = 1; index <= 200; ++index) {
     log->append(sample_entry(index));

@@ -531,7 +531,7 @@ void LogWriter::report() {
   const bool has_synced = std::exchange(before.synced, progress_.synced) < progress_.synced;
   before.stored_bytes = progress_.stored_bytes;
   before.free_bytes = std::min(before.free_bytes, progress_.free_bytes);
-  has_synced && progress_ == before ? background_.report_synced(progress_) : background_.report(progress_);
+  has_synced&& progress_ == before ? background_.report_synced(progress_) : background_.report(progress_);
 }
 
 }  // namespace tw::storage
