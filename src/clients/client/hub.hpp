@@ -19,7 +19,8 @@ namespace tw::client {
 /// A client's thread, its tunnels and its link to the directory. Calls that wait are for other threads.
 class Hub : public Dense {
  public:
-  /// An operator makes no tags, and must be able to ask a node that is alone.
+  /// An operator makes no tags, and must be able to ask a node that is alone. Its requests are not frozen, so
+  /// it also needs nodes that share a level with it.
   enum class Awaits : std::uint8_t { any_node, confirmed_time };
 
   /// Throws ClientError.
@@ -109,13 +110,15 @@ class Hub : public Dense {
   }
 
   // These ask about an earlier generation, of each node until one can tell.
-  protocol::GenerationEnd end_of(std::uint32_t generation, const std::string& session);
+  protocol::GenerationEnded end_of(std::uint32_t generation, const std::string& session);
   protocol::Ports find_ended_ports(const protocol::FindEndedPorts& question);
   protocol::Messages read_missed(const protocol::GetMissed& question);
 
   // The rest is for the hub's thread.
 
   DirectoryLink& directory() { return *directory_; }
+  /// Null until a link has needed one.
+  Tunnels* tunnels() { return tunnels_ ? &*tunnels_ : nullptr; }
   /// A link that pings, and reports its troubles to the user.
   std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers,
                                       Carrier carrier = Carrier::courier);

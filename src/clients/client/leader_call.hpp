@@ -10,7 +10,7 @@ namespace tw::client {
 class LeaderCall {
  public:
   LeaderCall(Hub& hub, ShardId shard) : hub_(hub), shard_(shard) {
-    const auto connected = [this](const protocol::ShardStatus& /*status*/) {
+    const auto connected = [this](const protocol::Leadership& /*status*/) {
       if (request_) link_->send(*request_);
     };
     const auto replied = [this](protocol::Reply& reply) {
@@ -19,7 +19,9 @@ class LeaderCall {
     hub.run([&] {
       link_ = std::make_unique<LeaderLink>(
           hub.io(), hub.topology(), shard,
-          LeaderLink::Options{.patience = std::min(hub.options().timeout, longest_patience), .pings = false},
+          LeaderLink::Options{.patience = std::min(hub.options().timeout, longest_patience),
+                              .pings = false,
+                              .borrowed = hub.tunnels()},
           LeaderLink::Handlers{.connected = connected, .reply = replied});
     });
   }
