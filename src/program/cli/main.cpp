@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/descriptors.hpp"
 #include "cli/output.hpp"
+#include "cli/simulate.hpp"
 #include "node/fail_safe_process.hpp"
 #include "node/installed.hpp"
 #include "os/cut_files.hpp"
@@ -53,6 +54,7 @@ int main(int argc, char** argv) {
   tw::cli::add_sum_up(app);
   tw::cli::add_merge(app);
   tw::cli::add_up(app);
+  tw::cli::add_simulate(app);
   tw::cli::add_change(app);
   tw::cli::add_backup(app);
   tw::cli::add_restore(app);
