@@ -76,6 +76,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Backups](backup.md) | How is a running federation cut, when its frontiers are not logged? |
 | [Keys](keys.md) | Who is a table's row after the table was edited, and how does a start know that the files changed? |
 | [The stored format](stored-format.md) | What keeps old folders readable? |
+| [Upgrades without a stop](upgrades.md) | What must this release do so that the next can join it, and leave again? |
 | [Old formats](old-formats.md) | How do logs from before schedules go on, with no old rule left in the engine? |
 
 | The network | The question |

@@ -221,6 +221,29 @@ class UpgradeTest(Rig):
         traffic.assert_exact()
         self.assert_ends_whole()
 
+    def test_this_release_does_no_harm_at_the_next_level_if_every_promise_is_lost(self):
+        self.begin(NEXT)
+        traffic = Traffic(self)
+        self.kill(2)
+        shutil.copytree(self.data / "node2", self.folder / "old-disk")
+        self.run_node(2)
+        self.await_calm()
+        self.upgrade("--finish")
+        eventually_equal(lambda: self.logs().count("frame of the next level"), 3)
+        for node in range(2):
+            self.kill(node)
+            (self.data / f"node{node}/promise").unlink()
+            self.run_node(node)
+            self.await_calm()
+        self.kill(2)
+        shutil.rmtree(self.data / "node2")
+        (self.folder / "old-disk").rename(self.data / "node2")
+        self.install(TAGWARDEN, [2])
+        self.run_node(2)
+        eventually("a frame that it cannot read", lambda: "malformed frame" in self.nodes[2].log.read_text())
+        traffic.assert_exact()
+        self.assertFalse(self.status()["copies_current"])
+
     def test_a_finish_that_was_cut_short_keeps_the_level_and_can_be_repeated(self):
         self.begin(NEXT)
         traffic = Traffic(self)
