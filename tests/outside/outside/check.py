@@ -25,6 +25,9 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("exit"):
         if not event["output"].endswith((".cursor", ".backdated", ".wild", ".forged")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
+    for event in record.events("upgraded"):
+        if [version == "next" for version in event["versions"]] != event["wanted"]:
+            verdict.fail("upgrade", f"the nodes run {event['versions']}, and next is on {event['wanted']}")
     check_stalls(record, verdict)
     for event in record.events("fault"):
         verdict.checked[f"faults: {event['kind']}"] += 1

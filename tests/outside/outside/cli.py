@@ -24,6 +24,7 @@ from .recorder import Load, Recorder, Stuck
 from .roam import RoamFaults, RoamRecorder, write_federation
 from .room_faults import RoomFaults
 from .runaway import record_runaway
+from .upgrades import RoamUpgradeFaults, UpgradeFaults
 from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
@@ -62,6 +63,8 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
                                      FEDERATION.read_text()))
     nodes = Nodes(program, federation, work / "data", folder, count, copies, third_site)
+    if issubclass(dealer, UpgradeFaults):
+        nodes.prepare_upgrades()
     faults = dealer(nodes, load.seed, load.patience_s, more_faults, only)
     if not only and dealer is not RoomFaults:
         seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
@@ -115,17 +118,22 @@ def load_of(options: argparse.Namespace) -> Load:
                 tuple(options.languages))
 
 
+def dealer_of(options: argparse.Namespace) -> type[Faults]:
+    wishes = [(options.rooms, RoomFaults), (options.roamers and options.upgrades, RoamUpgradeFaults),
+              (options.roamers, RoamFaults), (options.upgrades, UpgradeFaults),
+              (options.growth, GrowthFaults), (options.long_faults, LongFaults), (options.edits, Edits)]
+    return next((dealer for is_wanted, dealer in wishes if is_wanted), Faults)
+
+
 def local(options: argparse.Namespace) -> int:
     work = Path(tempfile.mkdtemp(prefix=f"outside-{options.seed}-", dir=options.work)).resolve()
     print(f"Seed {options.seed}, in {work}, which is kept if the check fails.", flush=True)
     if options.runaway:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
-        dealer = (RoomFaults if options.rooms else RoamFaults if options.roamers
-                  else GrowthFaults if options.growth
-                  else LongFaults if options.long_faults else Edits if options.edits else Faults)
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                           options.more_faults, dealer, options.only, load_of(options), options.third_site)
+                           options.more_faults, dealer_of(options), options.only, load_of(options),
+                           options.third_site)
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -181,6 +189,8 @@ def parser() -> argparse.ArgumentParser:
                       help="put the nodes in two rooms, and give the last `leads = false`; it takes no pin")
     step.add_argument("--growth", action="store_true",
                       help="use grow.toml: messages that gain fields, and a reader that is allowed gaps")
+    step.add_argument("--upgrades", action="store_true",
+                      help="add the edits, and move nodes between tagwarden and tagwarden-next")
     step.add_argument("--roamers", type=int, default=0, help="use roam.toml, with so many vehicles")
     step.add_argument("--period-ms", type=int, default=10, choices=(10, 20, 40),
                       help="of their ticks; a deadline is four periods")

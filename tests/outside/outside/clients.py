@@ -31,9 +31,14 @@ class Target:
     program: Path
     cluster: Path
     origin_by_ns: int = 2**63  # Tag 0 has come by then, on every node's clock.
+    next_release: Path | None = None  # If nodes are to be upgraded, the operator has it. Clients never do.
 
     def command(self, *words: str) -> list[str]:
-        return [str(self.program), *words, "--cluster", str(self.cluster)]
+        program = self.program if words[0] in ("publish", "tail") else self.next_release or self.program
+        return [str(program), *words, "--cluster", str(self.cluster)]
+
+    def succeeds(self, *words: str) -> bool:
+        return subprocess.run(self.command(*words), capture_output=True).returncode == 0
 
     def python(self, module: str, *words: str) -> list[str]:
         """Runs one of this package's clients, with the libraries that were built beside the program."""

@@ -339,6 +339,10 @@ class DoctoredRecords(Doctoring):
         note(self.record.folder, "exit", output="gate.00000.receipts", code=2, said="no leader")
         self.assert_caught("clients go on", "gate")
 
+    def test_a_node_that_an_upgrade_left_out(self) -> None:
+        note(self.record.folder, "upgraded", wanted=[True, True], versions=["next", "0.5.0"])
+        self.assert_caught("upgrade", "0.5.0")
+
     def stall(self, *outages_s: tuple[int, int], **said: object) -> None:
         """The gate gets no receipt for 12 s."""
         began = self.record.diary[-1]["wall_ns"]

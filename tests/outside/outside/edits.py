@@ -45,7 +45,11 @@ class Edits(Faults):
 
     def apply(self, victim: str, within_s: float, *options: str) -> None:
         """After the fault, the operator applies the file again until it is in force."""
-        words = self.prepare(*options)
+        self.disturb(victim, within_s, self.prepare(*options))
+        self.put_in_force(*options)
+
+    def disturb(self, victim: str, within_s: float, words: tuple[str, ...]) -> None:
+        """Runs that command, mostly with a fault in its middle."""
         mishap = self.dice.choice([self.kill, self.kill_two, self.kill_all, self.pause, self.pause_all, None])
         apply_dies = self.dice.random() < 0.3
         self.await_health()
@@ -59,7 +63,6 @@ class Edits(Faults):
                 first.kill()
             if mishap:
                 mishap(victim)
-        self.put_in_force(*options)
 
     def put_in_force(self, *options: str) -> None:
         words = self.prepare(*options)

@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .clients import Target
@@ -80,6 +81,27 @@ class Nodes:
         self.has_changed = False
         self.memory = Path(tempfile.mkdtemp(prefix="outside-", dir="/dev/shm"))  # Each host's has a folder.
 
+    def prepare_upgrades(self) -> None:
+        """Gives each host an installation of its own."""
+        self.target = replace(self.target, next_release=self.target.program.with_name("tagwarden-next"))
+        for program in (self.target.program, self.target.next_release):
+            shutil.copy(program, self.data.parent)
+        for name in self.names:
+            self.program_of(name).parent.mkdir(parents=True)
+            (self.program_of(name).parents[1] / "lib").symlink_to(self.target.program.parents[1] / "lib")
+            self.install(name, is_next=False)
+
+    def program_of(self, name: str) -> Path:
+        own = self.data.with_name(name) / "bin/tagwarden"
+        return own if self.target.next_release else self.target.program
+
+    def install(self, name: str, is_next: bool) -> None:
+        """By renaming, as a package manager does."""
+        draft = self.program_of(name).with_suffix(".new")
+        draft.hardlink_to(self.data.with_name("tagwarden-next" if is_next else "tagwarden"))
+        draft.replace(self.program_of(name))
+        draft.unlink(missing_ok=True)  # A rename does nothing if both are one file.
+
     def init(self, file: Path, *words: str) -> str:
         return subprocess.check_output(self.target.command("init", str(file), f"--data={self.data}", *words),
                                        text=True)
@@ -97,6 +119,7 @@ class Nodes:
         file = [str(self.files.federation)] if self.starts % 4 else []
         command = self.target.command("node", *file, f"--data={self.data}", "--name", name, "--no-realtime",
                                       *faults)
+        command[0] = str(self.program_of(name))
         with (home / "node.log").open("ab") as log:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
             self.running[name] = self.parent.submit(
