@@ -97,7 +97,7 @@ void PortType::require_alike(const protocol::Ports& later, const protocol::PortE
   }
 }
 
-std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
+std::shared_ptr<Enumerators> make_enumerators(const std::shared_ptr<Hub>& hub, std::string port,
                                               const std::shared_ptr<PortType>& type,
                                               std::optional<std::uint32_t> generation) {
   const protocol::FindPorts question{{std::move(port)}};

@@ -58,7 +58,7 @@ class PortType {
 /// The latest names of the `port`. Its `type` learns of each that they ask for later.
 /// A change may give a field's place to another, so for messages of one `generation` no later one's fields
 /// count.
-std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
+std::shared_ptr<Enumerators> make_enumerators(const std::shared_ptr<Hub>& hub, std::string port,
                                               const std::shared_ptr<PortType>& type,
                                               std::optional<std::uint32_t> generation = {});
 

@@ -43,10 +43,10 @@ void SourceList::learn(const protocol::Ports& ports, bool grows) {
 }
 
 std::shared_ptr<Enumerators> SourceList::enumerators_of(const Source& source, std::uint32_t generation,
-                                                        std::shared_ptr<Hub> hub) {
+                                                        const std::shared_ptr<Hub>& hub) {
   if (std::exchange(enumerators_generation_, generation) != generation) enumerators_.clear();
   std::shared_ptr<Enumerators>& names = enumerators_[source.index];
-  if (!names) names = make_enumerators(std::move(hub), source.name, types_.at(source.index), generation);
+  if (!names) names = make_enumerators(hub, source.name, types_.at(source.index), generation);
   return names;
 }
 

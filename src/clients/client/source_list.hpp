@@ -28,7 +28,7 @@ class SourceList {
   [[nodiscard]] const std::vector<Source>& all() const { return versions_.back(); }
   /// For its messages of that generation.
   std::shared_ptr<Enumerators> enumerators_of(const Source& source, std::uint32_t generation,
-                                              std::shared_ptr<Hub> hub);
+                                              const std::shared_ptr<Hub>& hub);
 
  private:
   void learn(const protocol::Ports& ports, bool grows);
