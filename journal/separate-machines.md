@@ -285,3 +285,8 @@ No real-time priority was again the largest gain on one core. It stays an option
 A thousand machines were not tried. A hundred were near the probe only in calm, and starting a thousand might cost as much as all of these runs.
 
 The clock check first gave errors of 5 ms, since all hosts asked at once and met each other's queue. With the questions spread over 1.5 s, it gave about 1 ms.
+
+## The unbilled moves, and a fleet that calls at once
+
+The questions are where the spools of the unbilled moves stand, and whether they still have them. One box has never shown it, so this takes the same 40 machines, with a trace of each spool's steps and each call.
+The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it.
