@@ -20,7 +20,7 @@ from .items import Billed, check_items
 from .layout import Layout, lay_out
 from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
-from .vehicles import RADIO_FAULT, Vehicles
+from .vehicles import RADIO_FAULT, Vehicles, spools_in
 from .watchers import Watchers
 
 # A whole fleet does its handshakes on this one host. The run begins only after that.
@@ -99,7 +99,8 @@ def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str,
     launched_ns = report.get("before_changes", [report])[0]["started_ns"]
     billed = Billed()
     if vehicles:
-        billed = check_items(layout, vehicles.duties, home.spans(), [*home.statement_lines(), *logged])
+        billed = check_items(layout, vehicles.duties, home.spans(), [*home.statement_lines(), *logged],
+                             spools_in(vehicles.results))
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, launched_ns), suspended,
                                works_while_stopped="gateways" in report, logged=logged,

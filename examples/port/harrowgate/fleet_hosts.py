@@ -14,7 +14,7 @@ from .layout import Layout, lay_out
 from .processes import TAGWARDEN
 from .roster import draw_duties
 from .statements import check_statements
-from .vehicles import commission, count_decisions
+from .vehicles import commission, count_decisions, spools_in
 
 
 def write_orders(kit: Path, layout: Layout, hosts: list[str]) -> None:
@@ -47,7 +47,7 @@ def add_to_report(kit: Path, data: Path) -> list[str]:
     spans = [Span(0, report["stopped_ns"])]
     lines = [line for line in (data / "statements").read_text().splitlines()
              if json.loads(line)["tag"]["time_ns"] <= report["stopped_ns"]]
-    billed = check_items(layout, duties, spans, lines)
+    billed = check_items(layout, duties, spans, lines, spools_in(results))
     # A stop does not wait for the subscriber, which may so lack the last ones.
     verdict = check_statements(layout, spans, lines, lambda _: range(1), suspended=True, moves=billed.moves)
     problems = verdict.problems + billed.problems

@@ -5,7 +5,7 @@ billed once, in its vehicle's order, not before it was made, and to whom and at 
 """
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .books import SECOND_NS, Move, Span, machine_moves
@@ -20,7 +20,19 @@ class Billed:
     problems: list[str] = field(default_factory=list)
 
 
-def check_items(layout: Layout, duties: list[Duty], spans: list[Span], lines: Iterable[str]) -> Billed:
+def whereabouts(number: int, spool: Sequence[int] | None) -> str:
+    """Of a vehicle's move that no statement lists."""
+    if spool is None:
+        return "its vehicle did not say whether it has it"
+    taken, unsaved = spool
+    if number >= taken:
+        return "its spool had yet to take it"
+    return "its spool still has it" if number >= taken - unsaved else "the federation has saved it"
+
+
+def check_items(layout: Layout, duties: list[Duty], spans: list[Span], lines: Iterable[str],
+                spools: Mapping[str, Sequence[int]]) -> Billed:
+    """`spools` has, by vehicle, how many moves its spool had taken at the end, and how many were unsaved."""
     billed = Billed()
     statements = {message["tag"]["time_ns"]: message["value"]["items"] for message in map(json.loads, lines)}
     tags: dict[int, int] = {}
@@ -34,13 +46,14 @@ def check_items(layout: Layout, duties: list[Duty], spans: list[Span], lines: It
         shifts = [Span(shift.start, shift.stop - 1) for shift in duty.shifts(0, last_ns + 1)]
         unbilled = None
         latest_ns = 0
-        for made_ns, account, cents, container in machine_moves(layout, zone_of[duty.post], duty.post, shifts,
-                                                                duty.machine):
+        made = machine_moves(layout, zone_of[duty.post], duty.post, shifts, duty.machine)
+        for number, (made_ns, account, cents, container) in enumerate(made):
             label = f"the move of {duty.name} at {made_ns / SECOND_NS:g} s"
             if (tag_ns := tags.pop(container, None)) is None:
                 unbilled = unbilled or label
                 if time_run_since(made_ns, spans) - time_run_since(last_ns, spans) > OVERDUE_NS:
-                    billed.problems.append(f"{label} was never billed")
+                    billed.problems.append(
+                        f"{label} was never billed, and {whereabouts(number, spools.get(duty.name))}")
                 continue
             if unbilled:
                 billed.problems.append(f"{unbilled} was left out")

@@ -32,13 +32,16 @@ class RosterTest(unittest.TestCase):
         items = [{"container": container, "billed_ns": made_ns + 5} for made_ns, _, _, container
                  in machine_moves(layout, layout.zones[duty.zones[0]], duty.post, spans)]
 
-        def problems(listed: list[dict[str, int]]) -> str:
+        def problems(listed: list[dict[str, int]], taken: int = 0, unsaved: int = 0) -> str:
             line = json.dumps({"tag": {"time_ns": 30 * SECOND_NS}, "value": {"items": listed}})
-            return " ".join(check_items(layout, [duty], spans, [line, line]).problems)
+            spools = {duty.name: [taken, unsaved]}
+            return " ".join(check_items(layout, [duty], spans, [line, line], spools).problems)
 
         self.assertEqual(problems(items), "")
         self.assertEqual(problems(items[:-1]), "")
         self.assertIn("never billed", problems(items[:5]))
+        self.assertRegex(problems(items[:5], 7, 1), "^[^,]*, and the federation has saved it[^,]*, "
+                                                    "and its spool still has it[^,]*, and its spool had yet")
         self.assertIn("left out", problems(items[:-2] + items[-1:]))
         self.assertIn("twice", problems(items + items[:1]))
         self.assertIn("never moved", problems([*items, {"container": 1, "billed_ns": 0}]))

@@ -159,6 +159,10 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     return [f"{idle} vehicles never got to work"] if idle else []
 
 
+def spools_in(results: list[dict[str, Any]]) -> dict[str, list[int]]:
+    return {name: counts for result in results for name, counts in result["spools"].items()}
+
+
 def cpu_seconds(process: "subprocess.Popen[str]") -> float:
     user, system = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
@@ -177,7 +181,7 @@ class Vehicles:
         self._processes: list[subprocess.Popen[str]] = []
         self._threads: list[threading.Thread] = []
         self._left: queue.SimpleQueue[str] = queue.SimpleQueue()
-        self._results: list[dict[str, Any]] = []
+        self.results: list[dict[str, Any]] = []
         self._dead_spots: list[dict[str, float]] = []
         self._cpu: list[tuple[int, float]] = []  # Tags, and the seconds used by then.
         self._ended = threading.Event()
@@ -243,7 +247,7 @@ class Vehicles:
             elif "origin" in news:
                 self._origin_ns = news["origin"]
             else:
-                self._results.append(news)
+                self.results.append(news)
 
     def _watch_cpu(self) -> None:
         while not self._ended.wait(0.25):
@@ -343,7 +347,7 @@ class Vehicles:
 
     def add_to(self, report: dict[str, Any]) -> list[str]:
         """Returns the failures."""
-        failures = count_decisions(report, self._results, self.duties)
+        failures = count_decisions(report, self.results, self.duties)
         cores = self._cores(measured_ticks(report))
         report["vehicles"].update(self._renewed, cores=cores, dead_spots=self._dead_spots)
         print(f"{len(self._layout.ahead):,} vehicles took {cores:.2f} cores")

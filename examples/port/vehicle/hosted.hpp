@@ -10,7 +10,12 @@
 
 namespace port {
 
-using Figures = std::map<std::string, std::uint64_t>;
+/// What some vehicles did.
+struct Totals {
+  std::map<std::string, std::uint64_t> figures;
+  std::vector<std::vector<Stretch>> stretches;                 // For each vehicle.
+  std::map<std::string, std::array<std::uint64_t, 2>> spools;  // The moves that each took, and has unsaved.
+};
 
 inline void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
 
@@ -82,9 +87,11 @@ class Hosted {
   }
   [[nodiscard]] const std::string& name() const { return duty_.name; }
 
-  void sum_up(Figures& figures, std::vector<std::vector<Stretch>>& stretches) {
+  void sum_up(Totals& totals) {
     settle(tw::forever);
-    stretches.push_back(logbook_.stretches());
+    totals.stretches.push_back(logbook_.stretches());
+    totals.spools[duty_.name] = {vehicle_.spool().taken(), vehicle_.spool().unsaved()};
+    auto& figures = totals.figures;
     figures["readings"] += vehicle_.readings();
     figures["dropped_readings"] += dropped_;
     figures["fresh_commands"] += fresh_;

@@ -48,15 +48,16 @@ class Squad {
     has_stopped_ = true;
   }
 
-  void sum_up(Figures& figures, DecisionCounts& all, std::vector<std::vector<Stretch>>& stretches) {
+  void sum_up(Totals& totals, DecisionCounts& all) {
     clerk_.join();
     const std::scoped_lock lock(driving_);
     for (const Member& member : members_) {
-      if (member.vehicle != nullptr) member.vehicle->sum_up(figures_, stretches_);
+      if (member.vehicle != nullptr) member.vehicle->sum_up(totals_);
     }
-    stretches.insert(stretches.end(), stretches_.begin(), stretches_.end());
-    for (const auto& [name, count] : figures_) figures[name] += count;
-    figures["never_connected"] += members_.size() - connected_;
+    std::ranges::move(totals_.stretches, std::back_inserter(totals.stretches));
+    totals.spools.merge(totals_.spools);
+    for (const auto& [name, count] : totals_.figures) totals.figures[name] += count;
+    totals.figures["never_connected"] += members_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
       Decisions& sum = all[number];
       sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands,
@@ -106,7 +107,7 @@ class Squad {
       if (member.vehicle == nullptr || !member.vehicle->bill(member.vehicle->now())) continue;
       std::unique_lock pause(driving_);
       Hosted* const retired = std::exchange(member.vehicle, nullptr);
-      retired->sum_up(figures_, stretches_);
+      retired->sum_up(totals_);
       pause.unlock();
       tell_driver({{"left", retired->name()}});
       member.room.reset();
@@ -115,8 +116,7 @@ class Squad {
 
   tw::ClientThread thread_;
   DecisionCounts decisions_;
-  Figures figures_;
-  std::vector<std::vector<Stretch>> stretches_;  // For each vehicle.
+  Totals totals_;
   std::size_t connected_ = 0;
   tw::Duration origin_{};
   std::uint64_t datagrams_ = 0;
@@ -145,12 +145,14 @@ void serve(const Terminal& terminal, std::list<Squad>& squads) {
 }
 
 nlohmann::json sum_up(std::list<Squad>& squads) {
-  Figures figures;
+  Totals totals;
   DecisionCounts decisions;
-  std::vector<std::vector<Stretch>> stretches;
   for (Squad& squad : squads) squad.stop();
-  for (Squad& squad : squads) squad.sum_up(figures, decisions, stretches);
-  nlohmann::json all{{"figures", figures}, {"stretches", stretches}, {"decisions", nlohmann::json::array()}};
+  for (Squad& squad : squads) squad.sum_up(totals, decisions);
+  nlohmann::json all{{"figures", totals.figures},
+                     {"stretches", totals.stretches},
+                     {"spools", totals.spools},
+                     {"decisions", nlohmann::json::array()}};
   for (const auto& [number, got] : decisions)
     all["decisions"].push_back({number, got.on_time, got.received, got.commands, got.datagrams});
   return all;
