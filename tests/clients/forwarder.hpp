@@ -18,8 +18,14 @@ class Forwarder {
   /// The node listens here, so the address that it gives clients leads nowhere.
   static constexpr const char* node_host = "127.0.0.2";
 
-  explicit Forwarder(std::uint16_t target) : target_(target) {
-    net::bind_twin(acceptor_, inward_);
+  /// With `mends`, it takes the address that the node gives clients.
+  explicit Forwarder(std::uint16_t target, bool mends = false) : target_(target) {
+    if (mends) {
+      acceptor_ = Tcp::acceptor{io_, {loopback_, target}};
+      inward_ = Udp::socket{io_, {loopback_, target}};
+    } else {
+      net::bind_twin(acceptor_, inward_);
+    }
     port_ = acceptor_.local_endpoint().port();
     acceptor_.non_blocking(true);
     thread_ = std::jthread{[this](const std::stop_token& stop) {

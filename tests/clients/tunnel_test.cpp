@@ -255,6 +255,27 @@ TEST_F(Tunnels, AClientThatReachesOnlyFollowersIsServed) {
   expect_balances(*reader, 20'001, 20'010);
 }
 
+TEST_F(Tunnels, AClientLeavesItsDetourOnceItReachesTheLeader) {
+  create(3, R"(ingress.gate = { pin = 0 }
+               federate.ledger = { type = "Ledger", pin = 0 }
+               connect = [{ from = "gate", to = "ledger" }])");
+  command({"node", "books.toml", "--name=node0", "--no-realtime",
+           fmt::format("--listen={}", Forwarder::node_host)});
+  for (const NodeId node : {1, 2}) run_node(node);
+  client::Hub hub{addresses_, {.timeout = long_enough}};
+  const ShardId shard = hub.find_ports(protocol::FindPorts{{"gate"}}, nullptr, {}).ports.at(0).shard;
+  const auto destroy = [&](client::LeaderLink* link) { hub.run([link] { delete link; }); };
+  const std::unique_ptr<client::LeaderLink, decltype(destroy)> link{
+      hub.run([&] {
+        return hub.link_to(shard, {[](const auto&) {}, [](auto&) {}}).release();
+      }),
+      destroy};
+  await("the detour", [&] { return hub.run([&] { return link->leader() != nullptr; }); });
+  const Forwarder way_back{ports_.front().number(), true};
+  await("the way back",
+        [&] { return hub.run([&] { return link->trouble(); }).ends_with("on node0 is slow"); });
+}
+
 TEST_F(Tunnels, MessagesThatGoStaleInAnOutageAreDroppedAndCounted) {
   std::string federation{two_ledgers};
   launch(1, federation.insert(federation.find("[federate.ledger]"), "stale_after = \"2s\"\n"));

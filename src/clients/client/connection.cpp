@@ -109,6 +109,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   Bytes outgoing;
   Bytes keyless_hello;  // It goes alone: only the answer shows who has taken the call.
+  bool can_wait = false;
   bool paused = false;
   bool refused = false;
   bool has_spoken = false;
@@ -122,14 +123,24 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     socket_.set_option(tcp::no_delay(true), error);
     if (failed(error)) return;
     connected_ = true;
+    probe_host(true);
     heard_at = steady_now();
     if (credentials_) {
       const auto no_fork = hold_off_forks();
-      session_.emplace(credentials_, trust::Session::Side::caller);
+      session_.emplace(credentials_, trust::Session::Side::caller, can_wait);
     }
     if (session_) decrypt(0);
     flush();
     read();
+  }
+
+  /// The host's answers tell a call that waits in the node's queue from one whose path is dead.
+  void probe_host(bool does) {
+    constexpr int seconds = 1;
+    for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+      ::setsockopt(socket_.native_handle(), IPPROTO_TCP, option, &seconds, sizeof seconds);
+    error_code ignored;
+    socket_.set_option(tcp::socket::keep_alive{does}, ignored);
   }
 
   void decrypt(std::size_t bytes) {
@@ -181,6 +192,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
       return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
+    probe_host(false);
     reader_.set_limit(max_reply_bytes);
     flush();
   }
@@ -222,11 +234,12 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
 Connection::Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
                        const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-                       Handlers handlers) {
+                       Handlers handlers, bool can_wait) {
   protocol::Hello hello{.purpose = std::move(purpose)};
   if (expected != nullptr) hello.federation = expected->federation;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
+  socket_->can_wait = can_wait;
   socket_->connect(io, address);
 }
 

@@ -22,9 +22,10 @@ class Connection final : public Call {
   using Purpose = decltype(protocol::Hello::purpose);
 
   /// If `expected` is given, a node of any other federation or plan is turned down. It outlives this.
+  /// A busy node answers one that `can_wait` after the others.
   Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
              const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-             Handlers handlers);
+             Handlers handlers, bool can_wait = false);
   ~Connection() override;
 
   Bytes& outgoing() override;

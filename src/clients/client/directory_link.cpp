@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "client/handshake_pace.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -127,10 +129,12 @@ void DirectoryLink::tick() {
     if (asked.limit.gives_up_on(*asked.connection, std::min(waited, asked.connection->silence())))
       drop(*chosen_, "");
   }
-  const auto may_soon_answer = [](const Candidate& other) {
+  const Duration queued = 2 * HandshakePace::of(io_).recent_wait();
+  const auto may_soon_answer = [queued](const Candidate& other) {
     if (!other.connection || !other.connection->reached()) return false;
-    return other.connection->silence() <
-           (other.connection->has_spoken() ? head_start_once_heard : head_start);
+    return other.connection->silence() < (other.connection->has_spoken()
+                                              ? head_start_once_heard
+                                              : std::clamp(queued, head_start, head_start_once_heard));
   };
   const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
   // A fleet that has lost its leaders asks all the time whether they have moved.

@@ -142,6 +142,13 @@ bool LeaderLink::can_wait(const Copy& copy) const {
          });
 }
 
+bool LeaderLink::is_in_queue() const {
+  return options_.tunnels != nullptr && std::ranges::any_of(copies_, [this](const Copy& copy) {
+           return !copy.is_guess && copy.connection && copy.connection->reached() &&
+                  !options_.tunnels->is_ready(copy.node);
+         });
+}
+
 bool LeaderLink::has_young_call() const {
   return std::ranges::any_of(copies_, [this](const Copy& copy) {
     return copy.connection && copy.asked && copy.state.empty() &&
@@ -187,7 +194,8 @@ void LeaderLink::tick() {
   }
   searched_at_ = steady_now();
   const bool outage = steady_now() - content_at_ > long_search;
-  const bool guesses = steady_now() - std::max(answered_at_, content_at_) > long_search;
+  const bool guesses =
+      steady_now() - std::max(answered_at_, content_at_) > (is_in_queue() ? stuck_leader : long_search);
   if (options_.limits != nullptr) {
     if (HandshakePace::of(io_).recent_wait() > options_.patience) {
       search_permit_.reset();  // A search keeps two calls to each copy in the queue, and renews them.
@@ -198,7 +206,10 @@ void LeaderLink::tick() {
     call_permit_.reset();
   }
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
-    if (copies_[copy].is_guess && !guesses) continue;
+    if (copies_[copy].is_guess && !guesses) {
+      if (copies_[copy].connection && !copies_[copy].connection->reached()) drop(copy, "");
+      continue;
+    }
     keep_spare(copy);
     // If a whole fleet asked round whenever its leader or its own host was busy, they would be busier still.
     const bool would_tell = !outage && watch_ && watch_->covers(copies_[copy].node);
@@ -354,9 +365,11 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
     return tell_clock(copy, status);
   }
   copies_[copy].state = state;
-  const bool current = leader_ && !copies_[copy].passes_on && !copies_[*leader_].is_taking_over
-                           ? status.term > term_
-                           : status.term >= term_ || steady_now() - content_at_ > long_search;
+  // A detour begins and ends within one term.
+  const bool current =
+      leader_ && !copies_[copy].passes_on && !copies_[*leader_].passes_on && !copies_[*leader_].is_taking_over
+          ? status.term > term_
+          : status.term >= term_ || steady_now() - content_at_ > long_search;
   if (!status.serving) {
     follow_advice(status.leader);
     return consider_detour(copy, status.leader);

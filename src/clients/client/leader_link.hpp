@@ -131,6 +131,8 @@ class LeaderLink : public Dense {
     [[nodiscard]] bool has_spare(std::uint32_t number) const { return spare && spare_number == number; }
   };
 
+  /// A copy's host has taken the call, and its node has yet to shake hands. It is busy, and not gone.
+  [[nodiscard]] bool is_in_queue() const;
   [[nodiscard]] bool has_young_call() const;
   [[nodiscard]] Duration leader_silence() const;
   [[nodiscard]] bool is_late(std::size_t copy) const;

@@ -18,6 +18,8 @@ constexpr Duration between_reopenings = 20ms;
 /// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
 /// Datagrams find their way again by themselves.
 constexpr Duration silence_of_busy_node = 4s;
+/// A call that is begun again goes to the back of the queue. But the host that answers may be a stuck proxy.
+constexpr Duration longest_queue = 20s;
 constexpr Duration time_to_reach_host = 50ms;
 constexpr Duration time_in_queue = 1s;
 constexpr Duration time_to_end_handshake = 2s;
@@ -114,7 +116,9 @@ NodeTunnel::~NodeTunnel() {
 }
 
 std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers, Carrier carrier, Rank rank) {
-  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers), carrier, rank);
+  auto call = std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers), carrier, rank);
+  if (said_it_can_wait_ && !rank.first && !connection_->has_spoken()) dial();  // Into the quicker queue.
+  return call;
 }
 
 NodeTunnel::Rank NodeTunnel::rank() const {
@@ -143,8 +147,9 @@ bool NodeTunnel::is_shaking_hands() const {
 }
 
 bool NodeTunnel::is_stuck() const {
-  if (!connection_ || thread_.is_behind()) return false;
+  if (!connection_) return false;
   if (!connection_->reached()) return dead_air() >= redial;
+  if (!tunnel_ && connection_->silence() >= longest_queue) return true;
   const Duration limit = tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_;
   // While nothing was owed, quiet proved nothing.
   return dead_air() >= limit && (!tunnel_ || unanswered_since() <= steady_time() - limit);
@@ -160,10 +165,12 @@ void NodeTunnel::send(net::CallHead head, ByteView body) {
 }
 
 void NodeTunnel::dial() {
+  said_it_can_wait_ = rank().first && topology_.credentials;
   connection_.emplace(
       thread_.io, address_, protocol::TunnelPurpose{}, topology_.credentials, &topology_,
       Call::Handlers{[this](ByteView frame) { shared_from_this()->on_connection_frame(frame); },
-                     [this](const std::string& cause) { shared_from_this()->on_connection_closed(cause); }});
+                     [this](const std::string& cause) { shared_from_this()->on_connection_closed(cause); }},
+      said_it_can_wait_);
 }
 
 void NodeTunnel::on_connection_frame(ByteView frame) {

@@ -18,7 +18,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   NodeTunnel(const NodeTunnel&) = delete;
   NodeTunnel& operator=(const NodeTunnel&) = delete;
 
-  /// Calls wait until it has been dialled, once.
+  /// Calls wait until it has been dialled.
   void dial();
   /// Only if it has not ended. The call keeps it alive.
   std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers, Carrier carrier, Rank rank);
@@ -31,7 +31,8 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   [[nodiscard]] Rank rank() const;
   /// It has been dialled, and its first answer may well come soon.
   [[nodiscard]] bool is_shaking_hands() const;
-  /// It has waited so long for any sign of the node's host that a new one may get through sooner.
+  /// It has waited so long for any sign of the node's host that a new one may get through sooner. That may be
+  /// because its thread is behind.
   [[nodiscard]] bool is_stuck() const;
 
  private:
@@ -101,6 +102,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   Address address_;
   Duration longest_silence_;
   std::optional<Connection> connection_;
+  bool said_it_can_wait_ = false;
   net::Udp::endpoint node_address_;
   std::size_t buffer_bytes_ = 0;
   Instant reopen_after_{};

@@ -18,6 +18,18 @@ constexpr std::size_t waiting_for_each_handshake = 10;
 
 }  // namespace
 
+Tunnels::Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
+    : thread_(thread),
+      directory_(directory),
+      radio_(std::move(radio)),
+      longest_wait_(jittered(longest_wait_for_leaders)) {}
+
+std::shared_ptr<NodeTunnel> Tunnels::Node::best() const {
+  std::shared_ptr<NodeTunnel> other = earlier.lock();
+  if (!other || other->has_ended() || other->is_stuck()) return tunnel;
+  return tunnel->was_set_up() && !tunnel->has_ended() ? tunnel : other;
+}
+
 std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers, Carrier carrier,
                                     bool can_wait) {
   const protocol::ShardEntry& entry = topology_.shards.at(shard);
@@ -62,13 +74,19 @@ void Tunnels::dial_due() {
 }
 
 NodeTunnel& Tunnels::to(NodeId node) {
-  auto& [tunnel, failures, seed, dial_at, dial_by] = nodes_[node];
+  auto& [tunnel, earlier, failures, seed, dial_at, dial_by] = nodes_[node];
+  if (std::shared_ptr<NodeTunnel> best = nodes_[node].best(); best != tunnel) {
+    if (tunnel->awaits_dialling()) tunnel->dial();  // Its calls would otherwise never end.
+    earlier.reset();
+    tunnel = std::move(best);
+  }
   Address address = topology_.address_of(node);
   dial_at = steady_now();
   if (tunnel) {
     const bool at_seed = tunnel->address() == seed;
-    if (!tunnel->has_ended() && !tunnel->is_stuck() && (at_seed || tunnel->address() == address))
-      return *tunnel;
+    const bool is_stuck = tunnel->is_stuck() && !thread_.is_behind();
+    if (!tunnel->has_ended() && !is_stuck && (at_seed || tunnel->address() == address)) return *tunnel;
+    if (is_stuck && earlier.expired()) earlier = tunnel;
     // Its calls would otherwise never end.
     if (tunnel->awaits_dialling()) tunnel->dial();
     const bool worked = tunnel->was_set_up();
@@ -85,7 +103,7 @@ NodeTunnel& Tunnels::to(NodeId node) {
   leaders_first_.on_dial(steady_now());
   tunnel = std::allocate_shared<NodeTunnel>(DenseAllocator<NodeTunnel>{}, thread_, topology_,
                                             std::move(address), radio_);
-  dial_by = dial_at + jittered(longest_wait_for_leaders);
+  dial_by = dial_at + longest_wait_;
   return *tunnel;
 }
 
@@ -107,7 +125,7 @@ void Tunnels::identify_seeds() {
 
 bool Tunnels::is_ready(NodeId node) const {
   const auto known = nodes_.find(node);
-  const NodeTunnel* tunnel = known == nodes_.end() ? nullptr : known->second.tunnel.get();
+  const std::shared_ptr<NodeTunnel> tunnel = known == nodes_.end() ? nullptr : known->second.best();
   return tunnel != nullptr && tunnel->was_set_up() && !tunnel->has_ended();
 }
 

@@ -17,8 +17,7 @@ namespace tw::client {
 /// spares, as followers or for work with no deadline wait until the leaders have been found.
 class Tunnels {
  public:
-  Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
-      : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
+  Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio);
 
   std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers,
                              Carrier carrier = Carrier::courier, bool can_wait = false);
@@ -37,10 +36,15 @@ class Tunnels {
  private:
   struct Node {
     std::shared_ptr<NodeTunnel> tunnel;
+    std::weak_ptr<NodeTunnel>
+        earlier;                  // It seemed stuck, but still has calls, and may yet get through first.
     unsigned failures = 0;        // In a row.
     std::optional<Address> seed;  // Where it has answered, other than where the directory says.
     Instant dial_at{};
     Instant dial_by{};  // Even if its calls can wait.
+
+    /// One of the two, or null.
+    [[nodiscard]] std::shared_ptr<NodeTunnel> best() const;
   };
 
   NodeTunnel& to(NodeId node);
@@ -58,6 +62,7 @@ class Tunnels {
   Instant identify_at_{};
   Instant round_at_{};  // When nodes that have refused are next dialled.
   Instant others_wait_until_{};
+  Duration longest_wait_;  // The same for all nodes, or a follower's turn would as often come first.
   LeadersFirst leaders_first_;
   std::map<ShardId, std::weak_ptr<TakeoverWatch>> watches_;
 };

@@ -5,6 +5,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 
+#include "client/leader_link.hpp"
+
 namespace tw::client {
 namespace {
 
@@ -16,7 +18,8 @@ class ReturningNodes : public testing::Test {
  protected:
   ReturningNodes() {
     const tcp::endpoint anywhere{boost::asio::ip::address_v4::loopback(), 0};
-    protocol::Overview overview{.shards = {{.copies = {0}}, {.copies = {3, 2, 1}, .realtime = true}}};
+    protocol::Overview overview{
+        .shards = {{.copies = {0}, .spares = {1}}, {.copies = {3, 2, 1}, .realtime = true}}};
     while (nodes_.size() < 4) {
       nodes_.emplace_back(io_, tcp::v4()).bind(anywhere);
       overview.nodes.push_back({"node", "127.0.0.1", nodes_.back().local_endpoint().port()});
@@ -96,6 +99,28 @@ TEST_F(ReturningNodes, ThatOnlyStandByOrHaveNoDeadlinesWaitUntilTheFleetHasItsLe
   const tcp::socket without_deadlines = nodes_[0].accept();
   EXPECT_GE(steady_now() - began, 3s);
   const tcp::socket standing_by = nodes_[3].accept();
+}
+
+// A fleet's spools all call one node, whose queue of handshakes then takes seconds.
+TEST_F(ReturningNodes, ACallInAQueueKeepsItsPlaceAndNoSpareIsCalledMeanwhile) {
+  for (tcp::acceptor& node : nodes_) node.listen();
+  const Instant began = steady_now();
+  thread_->run([&] { calls_[0] = tunnels_->call(0, 0, {nullptr, [this](const auto&) { ++refusals_; }}); });
+  while (!thread_->run([&] { return calls_[0]->reached(); })) std::this_thread::sleep_for(1ms);
+  const tcp::socket queued = nodes_[0].accept();
+  auto link = thread_->run([&] {
+    return std::make_unique<LeaderLink>(thread_->io, directory_->topology(), 0,
+                                        LeaderLink::Options{.patience = 50ms, .tunnels = &*tunnels_},
+                                        LeaderLink::Handlers{});
+  });
+  const tcp::socket spare = nodes_[1].accept();
+  EXPECT_GE(steady_now() - began, 10s);
+  thread_->run([&] { link.reset(); });
+  nodes_[0].non_blocking(true);
+  boost::system::error_code no_other;
+  nodes_[0].accept(no_other);
+  EXPECT_TRUE(no_other || steady_now() - began >= 20s);
+  EXPECT_EQ(refusals_, 0U);
 }
 
 TEST_F(ReturningNodes, AFollowerThatHasYetToAnswerIsNotCountedOnToTellOfATakeover) {

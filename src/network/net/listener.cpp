@@ -20,6 +20,8 @@ constexpr std::size_t reports_per_second = 10;
 /// Without a limit, callers that redial at once would keep a round from ever ending.
 constexpr std::size_t calls_per_round = 64;
 constexpr std::size_t clients_per_round = 4;
+/// So that the slower queue never stands still.
+constexpr std::size_t turns_for_each_later = 8;
 
 Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port) {
   asio::io_context io;
@@ -120,9 +122,12 @@ void Listener::ask_for_round() {
 void Listener::begin_round() {
   has_asked_for_round_ = false;
   // A node's call may be among those that have yet to be accepted.
-  for (std::size_t left = is_accepting_ ? clients_per_round : 1; left > 0 && !queue_.empty();
-       queue_.pop_front()) {
-    const auto& [socket, call] = queue_.front();
+  const auto has_queued = [this] { return !soon_.empty() || !later_.empty(); };
+  for (std::size_t left = is_accepting_ ? clients_per_round : 1; left > 0 && has_queued();) {
+    const bool is_later = soon_.empty() || (!later_.empty() && ++turns_ % turns_for_each_later == 0);
+    Queue& queue = is_later ? later_ : soon_;
+    const auto [socket, call] = queue.front();
+    queue.pop_front();
     if (socket.expired()) continue;
     if (has_hung_up(*call->unanswered)) {
       forget(call);
@@ -131,7 +136,7 @@ void Listener::begin_round() {
       --left;
     }
   }
-  if (!queue_.empty()) ask_for_round();
+  if (has_queued()) ask_for_round();
   if (!std::exchange(is_accepting_, true)) accept();
 }
 
@@ -152,13 +157,16 @@ void Listener::sort(Calls::iterator call) {
   std::array<std::uint8_t, 1024> first{};
   const ssize_t size =
       ::recv(call->unanswered->native_handle(), first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
-  if (!trust::Session::is_begun_by_client(ByteView{first}.first(std::max<ssize_t>(size, 0))))
-    return answer(call);
-  queue_.emplace_back(call->unanswered, call);
+  using Turn = trust::Session::Turn;
+  const Turn turn = trust::Session::turn_of(ByteView{first}.first(std::max<ssize_t>(size, 0)));
+  if (turn == Turn::at_once) return answer(call);
+  call->due = std::chrono::steady_clock::time_point::max();
+  (turn == Turn::soon ? soon_ : later_).emplace_back(call->unanswered, call);
   ask_for_round();
 }
 
 void Listener::answer(Calls::iterator call) {
+  call->due = std::chrono::steady_clock::now() + time_to_say_hello;
   Stream stream{std::move(*std::exchange(call->unanswered, nullptr)),
                 framing::FrameReader{protocol::max_handshake_bytes}};
   if (station_.credentials)
@@ -180,14 +188,21 @@ void Listener::answer(Calls::iterator call) {
                                        .unencrypted = on_unencrypted});
 }
 
-/// Ends the oldest call of the address that has the most, so that one host cannot crowd out the others.
+/// Ends a call of the address that has the most, so that one host cannot crowd out the others. If it can, it
+/// takes the last in a queue, which has cost nothing and has waited least.
 void Listener::make_room() {
   const auto most = std::ranges::max_element(calls_from_, {}, [](const auto& entry) { return entry.second; });
-  const auto oldest = std::ranges::find(calls_, most->first, &Call::from);
+  auto ended = std::ranges::find(calls_, most->first, &Call::from);
+  for (const Queue* queue : {&soon_, &later_}) {
+    const auto last = std::find_if(queue->rbegin(), queue->rend(), [&](const Queue::value_type& queued) {
+      return !queued.first.expired() && queued.second->from == most->first;
+    });
+    if (last != queue->rend()) ended = last->second;
+  }
   // A silent call has cost no work, and counting it would shut out the others at its address.
-  if (oldest->connection && oldest->connection->is_shaking_hands()) ++failures_[oldest->from];
-  report(oldest, "too many calls are under way");
-  forget(oldest);
+  if (ended->connection && ended->connection->is_shaking_hands()) ++failures_[ended->from];
+  report(ended, "too many calls are under way");
+  forget(ended);
 }
 
 void Listener::on_hello(Calls::iterator call, ByteView frame) {
@@ -291,7 +306,10 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
 }
 
 void Listener::each_second() {
-  while (!calls_.empty() && calls_.front().due < std::chrono::steady_clock::now()) forget(calls_.begin());
+  const auto now = std::chrono::steady_clock::now();
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    if (const auto call = next++; call->due < now) forget(call);
+  }
   for (const auto& [from, failures] : std::exchange(failures_, {})) {
     if (failures >= failures_per_second)
       station_.warn(

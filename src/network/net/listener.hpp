@@ -14,7 +14,7 @@ namespace tw::net {
 /// belong, and passes on the rest. Whoever takes a call sends the Welcome.
 ///
 /// A handshake takes a millisecond, and a whole fleet calls a node that starts. So clients wait in a queue,
-/// and nodes and operators go ahead of them.
+/// and nodes and operators go ahead of them. Clients that say that they can wait have a slower queue.
 class Listener {
  public:
   /// Takes the stream, or returns why it will not.
@@ -35,12 +35,14 @@ class Listener {
     std::string from;
     std::shared_ptr<Tcp::socket> unanswered;  // It has this until it has a connection.
     std::shared_ptr<Connection> connection;
-    std::chrono::steady_clock::time_point due;
+    std::chrono::steady_clock::time_point due;  // None while it is in a queue, which is not its fault.
   };
 
   struct NextRound;
 
   using Calls = std::list<Call>;
+  using Queue =
+      std::deque<std::pair<std::weak_ptr<Tcp::socket>, Calls::iterator>>;  // Expired once forgotten.
 
   void accept();
   void take_call(Tcp::socket socket, const std::string& from);
@@ -68,8 +70,10 @@ class Listener {
   asio::steady_timer sweep_;
   std::shared_ptr<NextRound> next_round_;
   std::size_t accepted_ = 0;
-  Calls calls_;                                                               // Oldest first.
-  std::deque<std::pair<std::weak_ptr<Tcp::socket>, Calls::iterator>> queue_;  // Expired once forgotten.
+  Calls calls_;  // Oldest first.
+  Queue soon_;
+  Queue later_;
+  std::size_t turns_ = 0;
   bool is_accepting_ = true;
   bool has_asked_for_round_ = false;
   std::map<std::string, std::size_t> calls_from_;  // How many of those each address has.

@@ -48,25 +48,52 @@ TEST_F(SecureNetwork, CallsThatWereGivenUpDuringAPauseAreNotHeldAgainstTheirHost
   EXPECT_THAT(node(0).warnings, ElementsAre(HasSubstr("only callers with a certificate")));
 }
 
-TEST_F(SecureNetwork, ANodeGoesAheadOfTheClientsThatCalledBeforeIt) {
-  const trust::Holder vehicle{trust::Role::client, "AGV-1"};
-  authority_.issue(vehicle);
-  const auto first_bytes_of = [&](const trust::Holder& holder) {
+class CallingFleet : public SecureNetwork {
+ protected:
+  CallingFleet() { authority_.issue(vehicle_); }
+
+  Bytes first_bytes_of(const trust::Holder& holder, bool can_wait = false) {
     trust::Session session{std::make_shared<trust::Credentials>(trust::identity_file(keys_.path(), holder)),
-                           trust::Session::Side::caller};
+                           trust::Session::Side::caller, can_wait};
     ByteView nothing;
     session.open(nothing, {});
     return session.outgoing;
-  };
-  const Bytes of_vehicle = first_bytes_of(vehicle);
-  std::list<Tcp::socket> fleet;
-  while (fleet.size() < 100) fleet.push_back(call(0, of_vehicle));
-  const Tcp::socket peer = call(0, first_bytes_of(trust::node_holder("n1")));
-  const auto answered = [&] {
-    return std::ranges::count_if(fleet, [](const Tcp::socket& each) { return each.available() > 0; });
-  };
-  run_until([&] { return peer.available() > 0; });
-  EXPECT_LT(answered(), 50);
+  }
+
+  void call_all(bool can_wait) {
+    const Bytes first = first_bytes_of(vehicle_, can_wait);
+    while (fleet_.size() < 100) fleet_.push_back(call(0, first));
+  }
+
+  [[nodiscard]] std::ptrdiff_t answered() const {
+    return std::ranges::count_if(fleet_, [](const Tcp::socket& each) { return each.available() > 0; });
+  }
+
+  void expect_to_go_ahead(const trust::Holder& holder) {
+    const Tcp::socket last = call(0, first_bytes_of(holder));
+    run_until([&] { return last.available() > 0; });
+    EXPECT_LT(answered(), 50);
+    run_until([&] { return answered() == 100; });
+  }
+
+  const trust::Holder vehicle_{trust::Role::client, "AGV-1"};
+  std::list<Tcp::socket> fleet_;
+};
+
+TEST_F(CallingFleet, ANodeGoesAheadOfTheClientsThatCalledBeforeIt) {
+  call_all(false);
+  expect_to_go_ahead(trust::node_holder("n1"));
+}
+
+TEST_F(CallingFleet, AClientGoesAheadOfThoseThatCanWait) {
+  call_all(true);
+  expect_to_go_ahead(vehicle_);
+}
+
+TEST_F(CallingFleet, NoCallExpiresWhileItWaitsForItsTurn) {
+  call_all(true);
+  run_until([&] { return answered() >= 20; });
+  std::this_thread::sleep_for(5100ms);
   run_until([&] { return answered() == 100; });
 }
 

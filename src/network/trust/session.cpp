@@ -12,9 +12,14 @@ namespace {
 constexpr std::size_t records_per_key = std::size_t{1} << 20U;
 
 constexpr std::uint8_t handshake_record = 22;
-/// A list of one protocol, as a caller offers it by ALPN.
-constexpr std::array<std::uint8_t, 14> of_staff{13,  't', 'a', 'g', 'w', 'a', 'r',
-                                                'd', 'e', 'n', '/', 'o', 'p', 's'};
+// Lists of one protocol, as a caller offers them by ALPN. The first byte is the name's length.
+constexpr std::string_view of_staff = "\x0dtagwarden/ops";
+constexpr std::string_view of_patient_client = "\x0ftagwarden/later";
+
+void offer(SSL* ssl, std::string_view list) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(list.data());
+  must(SSL_set_alpn_protos(ssl, bytes, list.size()) == 0 ? 1 : 0);
+}
 
 }  // namespace
 
@@ -56,7 +61,7 @@ struct Session::Wiring {
   }
 };
 
-Session::Session(std::shared_ptr<Credentials> credentials, Side side)
+Session::Session(std::shared_ptr<Credentials> credentials, Side side, bool can_wait)
     : credentials_(std::move(credentials)),
       renewals_(credentials_->renewals_),
       ssl_(must(SSL_new(credentials_->context().get())), SSL_free) {
@@ -66,8 +71,8 @@ Session::Session(std::shared_ptr<Credentials> credentials, Side side)
   SSL_set_bio(ssl_.get(), stream, stream);
   if (side == Side::caller) {
     SSL_set_connect_state(ssl_.get());
-    if (credentials_->holder().role != Role::client)
-      must(SSL_set_alpn_protos(ssl_.get(), of_staff.data(), of_staff.size()) == 0 ? 1 : 0);
+    const bool is_client = credentials_->holder().role == Role::client;
+    if (!is_client || can_wait) offer(ssl_.get(), is_client ? of_patient_client : of_staff);
   } else {
     SSL_set_accept_state(ssl_.get());
   }
@@ -75,9 +80,10 @@ Session::Session(std::shared_ptr<Credentials> credentials, Side side)
 
 Session::~Session() = default;
 
-bool Session::is_begun_by_client(ByteView first_bytes) {
-  return !first_bytes.empty() && first_bytes.front() == handshake_record &&
-         std::ranges::search(first_bytes, of_staff).empty();
+Session::Turn Session::turn_of(ByteView first_bytes) {
+  const auto has = [&](std::string_view list) { return !std::ranges::search(first_bytes, list).empty(); };
+  if (first_bytes.empty() || first_bytes.front() != handshake_record || has(of_staff)) return Turn::at_once;
+  return has(of_patient_client) ? Turn::later : Turn::soon;
 }
 
 std::size_t Session::open(ByteView& wire, std::span<std::uint8_t> plain) {

@@ -15,17 +15,20 @@ class Session {
  public:
   enum class Side : std::uint8_t { caller, node };
 
+  /// When a caller is answered by a node that has a queue.
+  enum class Turn : std::uint8_t { at_once, soon, later };
+
   static constexpr std::size_t record_bytes = 16'384;
 
   /// A caller's first bytes come with its first `open`. It accepts only a node at the other end.
-  Session(std::shared_ptr<Credentials> credentials, Side side);
+  Session(std::shared_ptr<Credentials> credentials, Side side, bool can_wait = false);
   ~Session();
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  /// Whether a caller's first bytes begin a handshake, and do not say that it is a node or an operator. That
-  /// proves nothing, and may decide only whose turn it is.
-  static bool is_begun_by_client(ByteView first_bytes);
+  /// A caller's first bytes say whether it is a client, and whether it can wait. That proves nothing, and may
+  /// decide nothing else.
+  static Turn turn_of(ByteView first_bytes);
 
   /// Takes bytes from the front of `wire`, and returns how many it has put in `plain`. Zero means that it has
   /// used up `wire`. Throws Error; `outgoing` then holds the reason for the other side.
