@@ -290,3 +290,7 @@ The clock check first gave errors of 5 ms, since all hosts asked at once and met
 
 The questions are where the spools of the unbilled moves stand, and whether they still have them. One box has never shown it, so this takes the same 40 machines, with a trace of each spool's steps and each call.
 The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it.
+
+## A thousand machines, beside the bare probe
+
+A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearse the scripts first.
