@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
 #include "client/leader_link.hpp"
@@ -53,7 +54,21 @@ class ReturningNodes : public testing::Test {
       calls_[node] = tunnels_->call(node, node == 0 ? 0 : 1, {nullptr, [this](const auto&) { ++refusals_; }});
   }
 
+  /// Takes calls until one is for a tunnel, and not for the directory. False if that would have to wait.
+  bool takes_tunnel(NodeId node) {
+    Bytes hello;
+    framing::append_frame(hello, protocol::Hello{.federation = 0, .purpose = protocol::TunnelPurpose{}});
+    for (Bytes said(hello.size());;) {
+      boost::system::error_code error;
+      tcp::socket& call = taken_.emplace_back(nodes_[node].accept(error));
+      if (error) return false;
+      boost::asio::read(call, boost::asio::buffer(said.data(), said.size()), error);
+      if (!error && said == hello) return true;
+    }
+  }
+
   boost::asio::io_context io_;
+  std::vector<tcp::socket> taken_;
   std::vector<tcp::acceptor> nodes_;
   tcp::socket to_directory_{io_};
   std::promise<void> ready_;
@@ -107,19 +122,17 @@ TEST_F(ReturningNodes, ACallInAQueueKeepsItsPlaceAndNoSpareIsCalledMeanwhile) {
   const Instant began = steady_now();
   thread_->run([&] { calls_[0] = tunnels_->call(0, 0, {nullptr, [this](const auto&) { ++refusals_; }}); });
   while (!thread_->run([&] { return calls_[0]->reached(); })) std::this_thread::sleep_for(1ms);
-  const tcp::socket queued = nodes_[0].accept();
+  ASSERT_TRUE(takes_tunnel(0));
   auto link = thread_->run([&] {
     return std::make_unique<LeaderLink>(thread_->io, directory_->topology(), 0,
                                         LeaderLink::Options{.patience = 50ms, .tunnels = &*tunnels_},
                                         LeaderLink::Handlers{});
   });
-  const tcp::socket spare = nodes_[1].accept();
+  EXPECT_TRUE(takes_tunnel(1));
   EXPECT_GE(steady_now() - began, 10s);
   thread_->run([&] { link.reset(); });
   nodes_[0].non_blocking(true);
-  boost::system::error_code no_other;
-  nodes_[0].accept(no_other);
-  EXPECT_TRUE(no_other || steady_now() - began >= 20s);
+  EXPECT_TRUE(!takes_tunnel(0) || steady_now() - began >= 20s);
   EXPECT_EQ(refusals_, 0U);
 }
 
