@@ -22,10 +22,10 @@ class Connection final : public Call {
   using Purpose = decltype(protocol::Hello::purpose);
 
   /// If `expected` is given, a node of any other federation or plan is turned down. It outlives this.
-  /// A busy node answers one that `can_wait` after the others.
+  /// The `levels` are for the Hello, in place of its.
   Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
              const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
-             Handlers handlers, bool can_wait = false);
+             Handlers handlers, std::optional<Levels> levels = std::nullopt);
   ~Connection() override;
 
   Bytes& outgoing() override;
@@ -35,6 +35,8 @@ class Connection final : public Call {
   [[nodiscard]] Duration dead_air() const override;
   [[nodiscard]] bool reached() const override;
 
+  /// For a busy node. Call it as soon as this is made.
+  void let_others_go_first();
   /// Not from within a handler.
   void set_handlers(Handlers handlers);
   [[nodiscard]] bool has_closed() const;

@@ -169,8 +169,8 @@ void NodeTunnel::dial() {
   connection_.emplace(
       thread_.io, address_, protocol::TunnelPurpose{}, topology_.credentials, &topology_,
       Call::Handlers{[this](ByteView frame) { shared_from_this()->on_connection_frame(frame); },
-                     [this](const std::string& cause) { shared_from_this()->on_connection_closed(cause); }},
-      said_it_can_wait_);
+                     [this](const std::string& cause) { shared_from_this()->on_connection_closed(cause); }});
+  if (said_it_can_wait_) connection_->let_others_go_first();
 }
 
 void NodeTunnel::on_connection_frame(ByteView frame) {

@@ -310,12 +310,27 @@ TEST_F(Network, AnOversizedFrameFromAPeerEndsItsConnection) {
 
 TEST_F(Network, StrangersAreTurnedAway) {
   const Tcp::socket browser = call(0, copy_of(view("GET / HTTP/1.1\r\n\r\n")));
-  Tcp::socket newer = call(0, framed(protocol::Hello{.version = 99}));
+  Tcp::socket newer = call(0, framed(protocol::Hello{.versions = {99, 99}}));
   EXPECT_THAT(std::get<protocol::Rejection>(reply_on(newer)).reason, HasSubstr("version 99"));
   Tcp::socket outsider =
       call(0, framed(protocol::Hello{.federation = 42, .purpose = protocol::PeerPurpose{7, {9, 0}, {0, 0}}}));
   EXPECT_THAT(std::get<protocol::Rejection>(reply_on(outsider)).reason, HasSubstr("none of the cluster's"));
   EXPECT_THAT(node(0).warnings, Contains(HasSubstr("does not speak")));
+}
+
+TEST_F(Network, AClientGetsTheNewestVersionThatBothSpeak) {
+  const auto reply_to = [&](protocol::Versions versions) {
+    Tcp::socket socket =
+        call(0, framed(protocol::Hello{.versions = versions, .purpose = protocol::ShardPurpose{5}}));
+    return reply_on(socket);
+  };
+  node(0).station.versions = {.newest = 9, .oldest = 7};
+  EXPECT_EQ(std::get<protocol::Welcome>(reply_to({7, 7})).version, 7);
+  EXPECT_EQ(std::get<protocol::Welcome>(reply_to({8, 7})).version, 8);
+  EXPECT_EQ(std::get<protocol::Welcome>(reply_to({12, 8})).version, 9);
+  EXPECT_EQ(std::get<protocol::Rejection>(reply_to({12, 10})).reason,
+            "the caller speaks protocol versions 10 to 12 and the node versions 7 to 9, so upgrade the nodes "
+            "first");
 }
 
 TEST_F(Network, ACallThatWasGivenUpIsNotTakenForAnotherUsers) {
