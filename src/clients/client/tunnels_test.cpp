@@ -57,7 +57,9 @@ class ReturningNodes : public testing::Test {
   /// Takes calls until one is for a tunnel, and not for the directory. False if that would have to wait.
   bool takes_tunnel(NodeId node) {
     Bytes hello;
-    framing::append_frame(hello, protocol::Hello{.federation = 0, .purpose = protocol::TunnelPurpose{}});
+    framing::append_frame(hello, protocol::Hello{.levels = directory_->topology().levels,
+                                                 .federation = 0,
+                                                 .purpose = protocol::TunnelPurpose{}});
     for (Bytes said(hello.size());;) {
       boost::system::error_code error;
       tcp::socket& call = taken_.emplace_back(nodes_[node].accept(error));
