@@ -122,6 +122,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 |---|---|
 | [The SDK](sdk.md), [Python](python.md) | How is a federate called, and its state saved? |
 | [The federation file](federation-file.md) | How do 20,000 federates fit on two pages? |
+| [Simulating](simulate.md) | How is a day rehearsed in minutes, with the same bytes as on a cluster? |
 | [Clients](clients.md), [MQTT](mqtt.md), [SQLite](exactly-once-outside.md) | How does data get in and out exactly once? |
 | [VDA 5050](vda5050.md) | What did the fleets' protocol need of the bridge? |
 | [The bridge's ids and queues](mqtt-identity-and-queues.md) | Who can tell a repeat, and why did a dead shard hold up the others? |
@@ -141,6 +142,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The outside check of releases](outside-check-of-releases.md) | Can a release, a mend or an upgrade give a wrong bill? |
 | [The outside check of ticks](outside-check-of-ticks.md) | Does a roamer keep its promises on a bad radio, while nodes fail? |
+| [The outside check of the promises](outside-check-of-promises.md) | What does 0.5.0 promise, and which of that has been seen to hold from outside? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [A shorter manual](shorter-manual.md) | What belongs on a user's page, why did it grow back, and how are the runbooks tested? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "client/fork_guard.hpp"
 #include "client/handshake_pace.hpp"
+#include "client/trace.hpp"
 #include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
@@ -51,7 +52,16 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
                   framing::Dial::Handlers{connected, failed});
   }
 
+  std::string label;
+  void tr(const std::string& w) {
+    if (credentials_) trace(credentials_->holder().name, label + " " + w);
+  }
   void close() {
+    if (!closed_)
+      tr(welcome      ? "closed"
+         : has_spoken ? "gaveup-spoken"
+         : connected_ ? "gaveup-queued"
+                      : "gaveup-unreached");
     closed_ = true;
     error_code ignored;
     dial_.reset();
@@ -155,6 +165,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void receive(std::size_t bytes) {
+    if (!has_spoken) tr("spoke");
     has_spoken = true;
     if (!welcome) pace_.note_step(steady_now() - heard_at);
     heard_at = steady_now();
@@ -215,6 +226,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void fail(const std::string& cause) {
     if (closed_) return;
+    tr("failed " + cause);
+    closed_ = true;
     close();
     handlers_.closed(cause);
   }
@@ -242,6 +255,9 @@ Connection::Connection(boost::asio::io_context& io, const Address& address, Purp
   if (expected != nullptr && !levels) hello.levels = expected->levels;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
+  static std::atomic<int> n;
+  socket_->label = fmt::format("c{} p{} {}", ++n, hello.purpose.index(), address.text());
+  socket_->tr("dial");
   socket_->connect(io, address);
 }
 

@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "client/publisher.hpp"
 #include "client/shared_releases.hpp"
+#include "client/trace.hpp"
 
 namespace tw::client {
 namespace {
@@ -42,13 +43,16 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string 
 std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool) {
   std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), common, std::move(pool))};
   Hub& first = *seat->hub_;
+  trace(common.options.holder, "seat ask");
   if (!common.options.timed_for.empty())
     seat->releases_ = SharedReleases::of(first, common.options.timed_for);
   first.run([&] { seat->connect(shard_of_pool(first.topology().shards, seat->pool_)); });
   std::unique_lock lock = seat->enter();
   seat->wait(lock, [&] { return seat->taken_.has_value(); });
   lock.unlock();
+  trace(common.options.holder, "seat taken");
   Layout layout = seat->look_up(first, seat->source_);
+  trace(common.options.holder, "seat ready");
   first.run([&] {
     const std::scoped_lock held(seat->mutex_);
     seat->layout_ = std::move(layout);
@@ -237,6 +241,7 @@ bool HeldSeat::fetch_ahead(unsigned depth) const {
 
 bool HeldSeat::fetch_for_arrival(unsigned depth) const {
   if (depth == 0) return fetch_ahead(depth);
+  for (const void* const part : woken_) prefetch<3>(part);
   const std::scoped_lock lock(mutex_);
   core_.fetch_for_commands();
   return false;
@@ -303,7 +308,9 @@ void HeldSeat::on_tick(ByteView frame) {
   if (core_.unread_bytes() > most_unread_bytes && !std::exchange(is_paused_, true)) call_->pause(true);
   if (is_awaited_) changed_.notify_all();
   lock.unlock();
-  if (has_commands && on_arrival_) on_arrival_();
+  if (!has_commands || !on_arrival_) return;
+  on_arrival_();
+  woken_ = thread_.last_woken;
 }
 
 void HeldSeat::on_reply(const protocol::Reply& reply) {
