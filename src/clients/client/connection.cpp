@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 #include "client/fork_guard.hpp"
 #include "client/handshake_pace.hpp"
-#include "client/trace.hpp"
 #include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
@@ -52,16 +51,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
                   framing::Dial::Handlers{connected, failed});
   }
 
-  std::string label;
-  void tr(const std::string& w) {
-    if (credentials_) trace(credentials_->holder().name, label + " " + w);
-  }
   void close() {
-    if (!closed_)
-      tr(welcome      ? "closed"
-         : has_spoken ? "gaveup-spoken"
-         : connected_ ? "gaveup-queued"
-                      : "gaveup-unreached");
     closed_ = true;
     error_code ignored;
     dial_.reset();
@@ -132,7 +122,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     socket_.set_option(tcp::no_delay(true), error);
     if (failed(error)) return;
     connected_ = true;
-    tr("reached");
     heard_at = steady_now();
     if (credentials_) {
       const auto no_fork = hold_off_forks();
@@ -155,7 +144,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void receive(std::size_t bytes) {
-    if (!has_spoken) tr("spoke");
     has_spoken = true;
     if (!welcome) pace_.note_step(steady_now() - heard_at);
     heard_at = steady_now();
@@ -195,7 +183,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
       return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
-    tr("welcome");
     reader_.set_limit(max_reply_bytes);
     flush();
   }
@@ -216,8 +203,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void fail(const std::string& cause) {
     if (closed_) return;
-    tr("failed " + cause);
-    closed_ = true;
     close();
     handlers_.closed(cause);
   }
@@ -245,9 +230,6 @@ Connection::Connection(boost::asio::io_context& io, const Address& address, Purp
   if (expected != nullptr && !levels) hello.levels = expected->levels;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
-  static std::atomic<int> n;
-  socket_->label = fmt::format("c{} p{} {}", ++n, hello.purpose.index(), address.text());
-  socket_->tr("dial");
   socket_->connect(io, address);
 }
 

@@ -5,7 +5,6 @@
 #include "base/overloaded.hpp"
 #include "client/publisher.hpp"
 #include "client/shared_releases.hpp"
-#include "client/trace.hpp"
 
 namespace tw::client {
 namespace {
@@ -43,16 +42,13 @@ HeldSeat::HeldSeat(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string 
 std::unique_ptr<HeldSeat> HeldSeat::take(std::shared_ptr<Hub> hub, SeatsInCommon& common, std::string pool) {
   std::unique_ptr<HeldSeat> seat{new HeldSeat(std::move(hub), common, std::move(pool))};
   Hub& first = *seat->hub_;
-  trace(common.options.holder, "seat ask");
   if (!common.options.timed_for.empty())
     seat->releases_ = SharedReleases::of(first, common.options.timed_for);
   first.run([&] { seat->connect(shard_of_pool(first.topology().shards, seat->pool_)); });
   std::unique_lock lock = seat->enter();
   seat->wait(lock, [&] { return seat->taken_.has_value(); });
   lock.unlock();
-  trace(common.options.holder, "seat taken");
   Layout layout = seat->look_up(first, seat->source_);
-  trace(common.options.holder, "seat ready");
   first.run([&] {
     const std::scoped_lock held(seat->mutex_);
     seat->layout_ = std::move(layout);

@@ -7,7 +7,6 @@
 #include "client/give_up.hpp"
 #include "client/known_names.hpp"
 #include "client/node_call.hpp"
-#include "client/trace.hpp"
 #include "os/rest.hpp"
 #include "trust/thread_state.hpp"
 
@@ -73,7 +72,6 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, Await
       !(radio.loss >= 0 && radio.loss <= 1))
     throw ClientError("a rehearsed delay or jitter must be from 0 to 1min, and a loss from 0 to 1");
   const std::future<void> ready = ready_.get_future();
-  if (credentials_) trace(credentials_->holder().name, "hub");
   run([&] { begin(seeds); });
   const Instant deadline = instant_in(options_.timeout);
   const Instant began = steady_now();

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "client/handshake_pace.hpp"
-#include "client/trace.hpp"
 #include "client/tunnels.hpp"
 #include "protocol/seat_frames.hpp"
 
@@ -379,10 +378,6 @@ void LeaderLink::follow_advice(NodeId named_leader) {
 void LeaderLink::turn_to(std::size_t copy, const protocol::Leadership& status) {
   if (leader_) drop(*leader_, "");
   leader_ = copy;
-  if (topology_.credentials)
-    trace(topology_.credentials->holder().name,
-          fmt::format("leader {} node{} rt{}", shard_, copies_[copy].node,
-                      int(topology_.shards[shard_].realtime)));
   search_permit_ = call_permit_ = nullptr;
   silent_since_ = Instant::max();
   copies_[copy].state.clear();

@@ -6,7 +6,6 @@
 #include "client/give_up.hpp"
 #include "client/held_seat.hpp"
 #include "client/seat_search.hpp"
-#include "client/trace.hpp"
 
 namespace tw {
 
@@ -197,7 +196,6 @@ class RawRoamer::Journey : public Dense {
     try {
       call();
     } catch (const ClientError& error) {
-      client::trace(common_.options.holder, std::string("seat fail ") + error.what());
       const bool is_full = dynamic_cast<const PoolFull*>(&error) != nullptr;
       stay.may_hold = !is_full && (stay.seat || stay.watch != nullptr ||
                                    dynamic_cast<const Unavailable*>(&error) != nullptr);
@@ -259,11 +257,6 @@ class RawRoamer::Journey : public Dense {
       const auto act = [&](bool fresh) {
         was_fresh = fresh;
         if (!fresh) return;
-        {
-          const Duration t = boot_time();
-          if (t - last_fresh_ > std::chrono::seconds{2}) client::trace(common_.options.holder, "fresh");
-          last_fresh_ = t;
-        }
         watch.latest.clear();
         append(watch.latest, command.payload);
         watch.has_lapsed = false;
@@ -336,7 +329,6 @@ class RawRoamer::Journey : public Dense {
   }
 
   // What each tick needs comes first.
-  Duration last_fresh_{};
   int gathering_ = 0;      // Calls of `together` that are under way.
   Sign why_ = Sign::left;  // As of the last `stay_in`.
   Client client_;

@@ -7,7 +7,6 @@
 #include "client/alarm.hpp"
 #include "client/spool/first_tag.hpp"
 #include "client/spool/translation.hpp"
-#include "client/trace.hpp"
 #include "module/conform.hpp"
 #include "os/boot.hpp"
 #include "os/system_clock.hpp"
@@ -83,7 +82,6 @@ std::uint64_t SpoolSender::add(std::span<const Bytes> payloads, const Facts& enc
 
 void SpoolSender::want(Sign sign) {
   const std::scoped_lock lock(mutex_);
-  trace(options_.holder, fmt::format("spool want {}", int(sign)));
   file_.want(sign);
   ++asked_;
   changed_.notify_all();
@@ -156,7 +154,6 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
   settle();
   prune();
   has_just_settled_ = true;
-  trace(options_.holder, "spool attached");
 }
 
 void SpoolSender::settle(const std::optional<spooled::Count>& of_latest) {
@@ -203,14 +200,11 @@ void SpoolSender::begin_shift(const SpoolFile::Due& due) {
   // Tries that come to nothing share a session, or they would use up the room on the disk and in the shard.
   const std::deque<spooled::Session>& sessions = file_.sessions();
   const bool is_new = due.sign_off || sessions.empty() || !sessions.back().can_stand_for(fresh);
-  trace(options_.holder, "spool begin");
   if (is_new) locked(&SpoolFile::begin, fresh);
   // Folders may have been put back since it last asked. From here on, that would break the session.
   settle(destination_->begin(sessions.back().name));
-  trace(options_.holder, "spool opened");
   if (locked(&SpoolFile::due).from != due.from) return;
   shift_ = {destination_->sign_on(), due.from, is_new};
-  trace(options_.holder, "spool seated");
   if (destination_->identity().client_tags) destination_->run_reminder([this] { return remind(); });
 }
 
@@ -319,11 +313,7 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
   }
   shift.reached.messages = messages.back().number;
   locked(&SpoolFile::bind_through, shift.reached.messages);
-  const auto began = steady_now();
   destination_->send(items);
-  if (steady_now() - began > 1s || items.size() > 1)
-    trace(options_.holder,
-          fmt::format("spool slow-send {} {}ms", items.size(), (steady_now() - began) / 1ms));
   locked(&SpoolFile::note_saved, shift.reached, wall_time());
 }
 
@@ -354,9 +344,7 @@ Duration SpoolSender::remind() {
 void SpoolSender::sign_off(Sign why) {
   shift_.reset();
   locked(&SpoolFile::bind_sign_off, destination_->items_saved() + 1);
-  trace(options_.holder, "spool signing-off");
   destination_->sign_off(why);
-  trace(options_.holder, "spool signed-off");
   locked(&SpoolFile::note_saved, file_.sessions().back().end(), wall_time());
 }
 
@@ -373,7 +361,6 @@ void SpoolSender::rest(const std::stop_token& stop) {
 void SpoolSender::fail(const std::string& trouble, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   done_ = 0;
-  trace(options_.holder, "spool fail " + trouble);
   const bool is_news = std::exchange(trouble_, trouble) != trouble;
   lock.unlock();
   if (is_news && !trouble.empty()) report(trouble);
