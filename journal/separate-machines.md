@@ -296,3 +296,7 @@ The same runs show how long 3,000 vehicles take to connect and to return, which 
 A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearse the scripts first.
 
 The farm refused more than 500, so the question is put to 500, at scale 5.
+
+## The fleet again
+
+The question is whether the mended handshakes bill every move, and bring 3,000 vehicles back within 3 s, on the same 40 machines.
