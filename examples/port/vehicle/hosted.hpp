@@ -10,7 +10,12 @@
 
 namespace port {
 
-using Figures = std::map<std::string, std::uint64_t>;
+/// What some vehicles did.
+struct Totals {
+  std::map<std::string, std::uint64_t> figures;
+  std::vector<std::vector<Stretch>> stretches;                 // For each vehicle.
+  std::map<std::string, std::array<std::uint64_t, 2>> spools;  // The moves that each took, and has unsaved.
+};
 
 inline void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
 
@@ -44,10 +49,7 @@ class Hosted {
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
 
   /// As a ClientTask::FetchAhead, once its own bytes have come.
-  [[nodiscard]] bool fetch_ahead(unsigned depth) const {
-    if (depth == 0) logbook_.fetch_ahead();
-    return vehicle_.roamer().fetch_ahead(depth);
-  }
+  [[nodiscard]] bool fetch_ahead(unsigned depth) const { return vehicle_.roamer().fetch_ahead(depth); }
 
   /// Returns how long until it has a reading.
   tw::Duration drive() {
@@ -82,9 +84,11 @@ class Hosted {
   }
   [[nodiscard]] const std::string& name() const { return duty_.name; }
 
-  void sum_up(Figures& figures, std::vector<std::vector<Stretch>>& stretches) {
+  void sum_up(Totals& totals) {
     settle(tw::forever);
-    stretches.push_back(logbook_.stretches());
+    totals.stretches.push_back(logbook_.stretches());
+    totals.spools[duty_.name] = {vehicle_.spool().taken(), vehicle_.spool().unsaved()};
+    auto& figures = totals.figures;
     figures["readings"] += vehicle_.readings();
     figures["dropped_readings"] += dropped_;
     figures["fresh_commands"] += fresh_;

@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+
+#include "client/leader_link.hpp"
 
 namespace tw::client {
 namespace {
@@ -16,7 +19,8 @@ class ReturningNodes : public testing::Test {
  protected:
   ReturningNodes() {
     const tcp::endpoint anywhere{boost::asio::ip::address_v4::loopback(), 0};
-    protocol::Overview overview{.shards = {{.copies = {0}}, {.copies = {3, 2, 1}, .realtime = true}}};
+    protocol::Overview overview{
+        .shards = {{.copies = {0}, .spares = {1}}, {.copies = {3, 2, 1}, .realtime = true}}};
     while (nodes_.size() < 4) {
       nodes_.emplace_back(io_, tcp::v4()).bind(anywhere);
       overview.nodes.push_back({"node", "127.0.0.1", nodes_.back().local_endpoint().port()});
@@ -50,7 +54,23 @@ class ReturningNodes : public testing::Test {
       calls_[node] = tunnels_->call(node, node == 0 ? 0 : 1, {nullptr, [this](const auto&) { ++refusals_; }});
   }
 
+  /// Takes calls until one is for a tunnel, and not for the directory. False if that would have to wait.
+  bool takes_tunnel(NodeId node) {
+    Bytes hello;
+    framing::append_frame(hello, protocol::Hello{.levels = directory_->topology().levels,
+                                                 .federation = 0,
+                                                 .purpose = protocol::TunnelPurpose{}});
+    for (Bytes said(hello.size());;) {
+      boost::system::error_code error;
+      tcp::socket& call = taken_.emplace_back(nodes_[node].accept(error));
+      if (error) return false;
+      boost::asio::read(call, boost::asio::buffer(said.data(), said.size()), error);
+      if (!error && said == hello) return true;
+    }
+  }
+
   boost::asio::io_context io_;
+  std::vector<tcp::socket> taken_;
   std::vector<tcp::acceptor> nodes_;
   tcp::socket to_directory_{io_};
   std::promise<void> ready_;
@@ -96,6 +116,26 @@ TEST_F(ReturningNodes, ThatOnlyStandByOrHaveNoDeadlinesWaitUntilTheFleetHasItsLe
   const tcp::socket without_deadlines = nodes_[0].accept();
   EXPECT_GE(steady_now() - began, 3s);
   const tcp::socket standing_by = nodes_[3].accept();
+}
+
+// A fleet's spools all call one node, whose queue of handshakes then takes seconds.
+TEST_F(ReturningNodes, ACallInAQueueKeepsItsPlaceAndNoSpareIsCalledMeanwhile) {
+  for (tcp::acceptor& node : nodes_) node.listen();
+  const Instant began = steady_now();
+  thread_->run([&] { calls_[0] = tunnels_->call(0, 0, {nullptr, [this](const auto&) { ++refusals_; }}); });
+  while (!thread_->run([&] { return calls_[0]->reached(); })) std::this_thread::sleep_for(1ms);
+  ASSERT_TRUE(takes_tunnel(0));
+  auto link = thread_->run([&] {
+    return std::make_unique<LeaderLink>(thread_->io, directory_->topology(), 0,
+                                        LeaderLink::Options{.patience = 50ms, .tunnels = &*tunnels_},
+                                        LeaderLink::Handlers{});
+  });
+  EXPECT_TRUE(takes_tunnel(1));
+  EXPECT_GE(steady_now() - began, 10s);
+  thread_->run([&] { link.reset(); });
+  nodes_[0].non_blocking(true);
+  EXPECT_TRUE(!takes_tunnel(0) || steady_now() - began >= 20s);
+  EXPECT_EQ(refusals_, 0U);
 }
 
 TEST_F(ReturningNodes, AFollowerThatHasYetToAnswerIsNotCountedOnToTellOfATakeover) {

@@ -7,7 +7,6 @@
 #include "client/alarm.hpp"
 #include "client/spool/first_tag.hpp"
 #include "client/spool/translation.hpp"
-#include "client/trace.hpp"
 #include "module/conform.hpp"
 #include "os/boot.hpp"
 #include "os/system_clock.hpp"
@@ -21,6 +20,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_pause_of_spool = 50ms;
 constexpr Duration longest_pause_of_spool = 2s;
+constexpr Duration between_tries_to_remind = 5ms;
 constexpr Duration between_prunings = 1min;
 /// A correction is this much longer.
 constexpr std::size_t longest_spooled = max_payload_bytes - sizeof(Time);
@@ -82,7 +82,6 @@ std::uint64_t SpoolSender::add(std::span<const Bytes> payloads, const Facts& enc
 
 void SpoolSender::want(Sign sign) {
   const std::scoped_lock lock(mutex_);
-  trace(options_.holder, fmt::format("spool want {}", int(sign)));
   file_.want(sign);
   ++asked_;
   changed_.notify_all();
@@ -155,7 +154,6 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
   settle();
   prune();
   has_just_settled_ = true;
-  trace(options_.holder, "spool attached");
 }
 
 void SpoolSender::settle(const std::optional<spooled::Count>& of_latest) {
@@ -202,13 +200,12 @@ void SpoolSender::begin_shift(const SpoolFile::Due& due) {
   // Tries that come to nothing share a session, or they would use up the room on the disk and in the shard.
   const std::deque<spooled::Session>& sessions = file_.sessions();
   const bool is_new = due.sign_off || sessions.empty() || !sessions.back().can_stand_for(fresh);
-  trace(options_.holder, "spool begin");
   if (is_new) locked(&SpoolFile::begin, fresh);
   // Folders may have been put back since it last asked. From here on, that would break the session.
   settle(destination_->begin(sessions.back().name));
-  trace(options_.holder, "spool opened");
-  if (locked(&SpoolFile::due).from == due.from) shift_ = {destination_->sign_on(), due.from, is_new};
-  trace(options_.holder, "spool seated");
+  if (locked(&SpoolFile::due).from != due.from) return;
+  shift_ = {destination_->sign_on(), due.from, is_new};
+  if (destination_->identity().client_tags) destination_->run_reminder([this] { return remind(); });
 }
 
 bool SpoolSender::work() {
@@ -216,7 +213,6 @@ bool SpoolSender::work() {
   destination_->require_welcome();
   std::unique_lock lock(mutex_);
   const std::uint64_t asked = asked_;
-  const bool is_routine = done_ == asked;
   // Folders that are put back from copies keep the federation's id. That breaks a session, but a spool that
   // has none open must ask.
   const bool must_ask = !shift_ && (done_ != asked || wall_time() >= prune_at_);
@@ -245,7 +241,8 @@ bool SpoolSender::work() {
   } else if (due.sign_off) {
     sign_off(*due.sign_off);
   } else if (due.messages.empty()) {
-    send_silence(*shift_, now, is_routine);
+    const Outgoing silence = silence_until(*shift_, now);
+    destination_->send({&silence, 1});
   } else {
     send(*shift_, std::move(due.messages), now);
   }
@@ -316,42 +313,54 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
   }
   shift.reached.messages = messages.back().number;
   locked(&SpoolFile::bind_through, shift.reached.messages);
-  const auto began = steady_now();
   destination_->send(items);
-  if (steady_now() - began > 1s || items.size() > 1)
-    trace(options_.holder,
-          fmt::format("spool slow-send {} {}ms", items.size(), (steady_now() - began) / 1ms));
   locked(&SpoolFile::note_saved, shift.reached, wall_time());
 }
 
 // Even one that promises nothing is refused once the tenure is over, and shows a new leader who is there.
-void SpoolSender::send_silence(Shift& shift, Time now, bool is_routine) {
+Outgoing SpoolSender::silence_until(Shift& shift, Time now) const {
   Outgoing silence{.progress = Tag{}};
   if (destination_->identity().client_tags && Tag{now} > shift.tenure.first)
     silence.progress = shift.tenure.first = Tag{now};
-  is_routine ? destination_->remind(silence) : destination_->send({&silence, 1});
+  return silence;
+}
+
+Duration SpoolSender::remind() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);  // Its holder may be waiting for the disk.
+  if (!lock) return std::min(options_.progress_every, between_tries_to_remind);
+  if (!remind_at_) return options_.progress_every;
+  if (!shift_) return forever;
+  if (const Duration left = *remind_at_ - steady_time(); left > Duration{}) return left;
+  const bool is_routine = done_ == asked_ && !file_.is_in_doubt() && wall_time() < prune_at_;
+  if (is_routine && destination_->remind(silence_until(*shift_, destination_->now()))) {
+    remind_at_ = steady_time() + options_.progress_every;
+  } else {
+    remind_at_.reset();
+    changed_.notify_all();
+  }
+  return options_.progress_every;
 }
 
 void SpoolSender::sign_off(Sign why) {
   shift_.reset();
   locked(&SpoolFile::bind_sign_off, destination_->items_saved() + 1);
-  trace(options_.holder, "spool signing-off");
   destination_->sign_off(why);
-  trace(options_.holder, "spool signed-off");
   locked(&SpoolFile::note_saved, file_.sessions().back().end(), wall_time());
 }
 
 void SpoolSender::rest(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const bool is_awaited = shift_ && destination_->identity().client_tags;
-  changed_.wait_for(lock, stop, is_awaited ? options_.progress_every : longest_pause_of_spool,
-                    [&] { return done_ != asked_; });
+  remind_at_ = steady_time() + options_.progress_every;
+  const auto has_work = [&] { return done_ != asked_ || !remind_at_; };
+  is_awaited ? changed_.wait(lock, stop, has_work)
+             : changed_.wait_for(lock, stop, longest_pause_of_spool, has_work);
+  remind_at_.reset();
 }
 
 void SpoolSender::fail(const std::string& trouble, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   done_ = 0;
-  trace(options_.holder, "spool fail " + trouble);
   const bool is_news = std::exchange(trouble_, trouble) != trouble;
   lock.unlock();
   if (is_news && !trouble.empty()) report(trouble);
