@@ -21,8 +21,11 @@ The reference port at scale 0.01, with 203 federates, on one core of an AMD EPYC
 |---|---|---|
 | 1 min | 0.2 s | 23.3 MB |
 | 1 h, three runs | 15.5, 15.6 and 15.7 s | 23.2 to 23.4 MB |
+| 24 h, one run, on a core that builds shared | 424 s, with 396 s of processor time | 23.3 MB |
 
-That is 4.7 million messages a second, and 297 ns a step. In a profile, the core has 79% of it, or about 235 ns a step, and the port's own code 16%. The whole port runs at twice the speed of the clock, in 90 MB.
+The hour's runs made 4.7 million messages a second, and 297 ns a step. In a profile, the core has 79% of it, or about 235 ns a step, and the port's own code 16%. The whole port runs at twice the speed of the clock, in 90 MB.
+
+On 3,000 random federations without timeouts, every message was the same as on three nodes of the fault simulator. The tests compare 25 of them, and a small port on real nodes.
 
 ## Rules that had to be chosen
 
@@ -33,3 +36,7 @@ That is 4.7 million messages a second, and 297 ns a step. In a profile, the core
 - **A quarantine ends the run.** Its readers would only pile up a day's backlog.
 
 A wrong guess: the first test expected two timeouts where there were three. A tardy handler's action is a tag of its own, and waits for the silent input too.
+
+## Unit tests
+
+A test could link the core, or talk to the program. Linking needs a second shared library with the planner and the module loader. It would find modules and the Python child by the test's own path, and could not restart the process for plain arithmetic, so its bytes might differ from a node's. So both libraries start `tagwarden simulate` and talk to it on a socket, which also lets a test outlive a federate's crash. C++ sends its schema and facts with each value, so another shape or unit is refused, as by a client.

@@ -159,7 +159,7 @@ class SimulateTest(Simulating):
                          [{"topic": "/till.total", "ns": "1000000000", "value": value}])
 
     def test_it_runs_in_constant_memory_until_it_is_interrupted(self):
-        (self.folder / "f.toml").write_text(DEPOT.replace("gate = {}", 'gate = { progress_every = "1s" }'))
+        (self.folder / "f.toml").write_text(DEPOT.replace("= {}", '= { progress_every = "1s" }'))
         run = subprocess.Popen([TAGWARDEN, "simulate", "f.toml", "--for=1000h", "--inputs=-"],
                                cwd=self.folder, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.enterContext(run)

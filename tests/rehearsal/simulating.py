@@ -2,28 +2,11 @@
 
 import json
 import subprocess
+from pathlib import Path
 
-from rig import BUILD, TAGWARDEN, Rig, eventually
+from rig import TAGWARDEN, Rig, eventually
 
-DEPOT = f"""
-module = "{BUILD / "lib" / "rehearsed.so"}"
-ingress.gate = {{}}
-ingress.meter = {{ tags = "client" }}
-ingress.fare = {{ tags = "client", count = 2 }}
-federate.watcher = {{ type = "Watcher", maxwait = "100ms" }}
-federate.till = {{ type = "Till" }}
-federate.purse = {{ type = "Till", count = 2 }}
-federate.display = {{ type = "Display" }}
-federate.barrier = {{ type = "Barrier" }}
-pool.bus = {{ federates = ["fare", "purse"], expire_after = "10s" }}
-connect = [
-  {{ from = "meter", to = "watcher.meter" }},
-  {{ from = "gate", to = "till" }},
-  {{ from = "fare", to = "purse" }},
-  {{ from = "till", to = "display" }},
-  {{ from = "till", to = "barrier" }},
-]
-"""
+DEPOT = Path(__file__).with_name("depot.toml").read_text()
 
 
 class Simulating(Rig):

@@ -1,5 +1,6 @@
 #include "cli/simulate.hpp"
 
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,7 +13,7 @@
 #include "mcap/writer.hpp"
 #include "module/json.hpp"
 #include "os/arithmetic.hpp"
-#include "simulate/feeder.hpp"
+#include "simulate/dialogue.hpp"
 #include "simulate/sinks.hpp"
 #include "simulate/summary.hpp"
 
@@ -26,6 +27,7 @@ struct SimulateOptions {
   std::vector<std::string> outputs;
   std::vector<std::string> sinks;
   std::filesystem::path mcap;
+  bool for_tests = false;
 };
 
 std::atomic<bool> simulation_interrupted = false;
@@ -145,10 +147,45 @@ class SimulatedRun {
   Clock::time_point shown_ = began_;
 };
 
+/// On the socket that is the standard input, since federates may print.
+void answer_the_test(std::string text) {
+  std::ranges::replace(text, '\0', ' ');
+  for (std::string_view rest{text.c_str(), text.size() + 1}; !rest.empty();) {
+    const ssize_t sent = ::send(STDIN_FILENO, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EINTR) throw Error("the test cannot be answered: {}", std::strerror(errno));
+    rest.remove_prefix(std::max<ssize_t>(sent, 0));
+  }
+}
+
+void serve_a_test(const SimulateOptions& options) try {
+  const config::Prepared prepared = config::prepare(options.planning.file, cluster_of(options.planning));
+  simulate::Simulation simulation{prepared.federation, prepared.catalog, prepared.plan,
+                                  simulate::Simulation::latest_end};
+  simulate::Dialogue dialogue{simulation, options.outputs};
+  WatchfulInput input{""};
+  std::istream in{&input};
+  JsonLines requests{in};
+  answer_the_test("ok\n");
+  while (std::optional<nlohmann::json> request = requests.next()) {
+    std::string text = "ok\n";
+    try {
+      for (const std::string& line : dialogue.answer(std::move(*request))) text += line + '\n';
+    } catch (const std::exception& error) {
+      text = fmt::format("error\n{}", error.what());
+    }
+    answer_the_test(std::move(text));
+  }
+} catch (const Error& error) {
+  answer_the_test(fmt::format("error\n{}", error.what()));
+}
+
 void run_simulation(const SimulateOptions& options) {
   os::use_plain_math();
+  if (options.for_tests) return serve_a_test(options);
+  if (options.length.empty()) throw Error("--for is required");
   const Time end = parse_duration(options.length);
-  if (end < Time{} || end > forever / 2) throw Error("--for must be finite and not negative");
+  if (end < Time{} || end > simulate::Simulation::latest_end)
+    throw Error("--for must be finite and not negative");
   const config::Prepared prepared = config::prepare(options.planning.file, cluster_of(options.planning));
   SimulatedRun run{options, prepared, end};
   for (const int signal : {SIGINT, SIGTERM}) {
@@ -167,7 +204,8 @@ void add_simulate(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "simulate", "Run a federation in this process, on logical time and as fast as it can");
   add_file_options(command, options->planning);
-  command.add_option("--for", options->length, "Run through this tag")->type_name("DURATION")->required();
+  command.add_option("--for", options->length, "Run through this tag")->type_name("DURATION");
+  command.add_flag("--for-tests", options->for_tests)->group("");  // Hidden. See simulate/dialogue.hpp.
   command
       .add_option("--inputs", options->inputs, "Feed the ports from these JSON lines; - is standard input")
       ->type_name("FILE");

@@ -66,8 +66,10 @@ Time Feeder::time_of(const Arrival& arrival) const {
 void Feeder::take(const Arrival& arrival) {
   order::Engine& engine = simulation_.engine();
   if (arrival.sign && !arrival.pool.empty()) {
-    if (arrival.sign == Sign::on) return take_seat(arrival);
-    return engine.sign(seat_of(arrival).ports.front(), *arrival.sign, arrival.holder);
+    if (arrival.sign != Sign::on)
+      return engine.sign(seat_of(arrival).ports.front(), *arrival.sign, arrival.holder);
+    take_seat(arrival);
+    return;
   }
   const Inlet& port = inlet_of(arrival);
   if (arrival.sign || engine.state().members[port.federate].vacant) {
@@ -83,7 +85,7 @@ void Feeder::take(const Arrival& arrival) {
   if (arrival.sign) engine.sign(port.federate, *arrival.sign, arrival.holder);
 }
 
-void Feeder::take_seat(const Arrival& arrival) {
+Seat Feeder::take_seat(const Arrival& arrival) {
   if (!simulation_.state().pools.by_name().contains(arrival.pool))
     throw Error("there is no pool \"{}\"", arrival.pool);
   const protocol::SeatTaken taken =
@@ -91,6 +93,7 @@ void Feeder::take_seat(const Arrival& arrival) {
                        simulation_.spec().retention.replay_window)
           .value();
   if (!taken.seat) throw Error("{}", taken.refusal);
+  return *taken.seat;
 }
 
 const SeatMembers& Feeder::seat_of(const Arrival& arrival) const {
@@ -113,11 +116,8 @@ const Feeder::Inlet& Feeder::inlet_of(const Arrival& arrival) {
   }
   auto known = inlets_.find(*name);
   if (known == inlets_.end()) {
-    const std::vector<Names::Port> found = names_.ports({*name});
-    const Names::Port& port = found.front();
+    const Names::Port port = names_.port(*name);
     if (port.ingress == protocol::Ingress::no) throw Error("{} is not an ingress port", *name);
-    if (found.size() != 1)
-      throw Error("{} names {} ports; name one, such as {}", *name, found.size(), port.name);
     const Facts& facts = shard.planned_facts(shard.federates[port.federate].type);
     known = inlets_.emplace(*name, Inlet{port, module::dicts_in(port.type->schema, facts)}).first;
   }
@@ -146,7 +146,9 @@ void Feeder::check_tags(const Inlet& port, const Arrival& arrival) const {
 
 void Feeder::publish(const Inlet& port, const Arrival& arrival) {
   const Schema& schema = port.type->schema;
-  const Bytes payload = module::from_json(schema, arrival.value.value(), &port.type->enumerators);
+  const Bytes payload = arrival.encoded
+                            ? *arrival.encoded
+                            : module::from_json(schema, arrival.value.value(), &port.type->enumerators);
   if (payload.size() > max_payload_bytes)
     throw Error("the message has {} bytes, and the limit is {}", payload.size(), max_payload_bytes);
   if (module::repeats_a_key(schema, port.dicts, payload))

@@ -6,6 +6,7 @@
 #include "config/json_input.hpp"
 #include "simulate/names.hpp"
 #include "simulate/simulation.hpp"
+#include "tagwarden/client_seat.hpp"
 
 namespace tw::simulate {
 
@@ -15,6 +16,7 @@ struct Arrival : config::Envelope {
   std::optional<Time> at;
   std::string pool;  // With one, `port` is the name of a bank in the holder's seat.
   std::string holder;
+  std::optional<Bytes> encoded;  // It stands for the value.
 };
 
 /// Reads a line of `publish`, which may have "at", "pool" and "holder" too. Throws Error.
@@ -29,13 +31,14 @@ class Feeder {
   [[nodiscard]] Time time_of(const Arrival& arrival) const;
   /// It arrives now. Throws Error if a node would refuse it.
   void take(const Arrival& arrival);
+  /// The same for a sign-on to a pool.
+  Seat take_seat(const Arrival& arrival);
 
  private:
   struct Inlet : Names::Port {
     std::vector<std::uint32_t> dicts;
   };
 
-  void take_seat(const Arrival& arrival);
   [[nodiscard]] const SeatMembers& seat_of(const Arrival& arrival) const;
   const Inlet& inlet_of(const Arrival& arrival);
   void check_tags(const Inlet& port, const Arrival& arrival) const;

@@ -4,8 +4,8 @@
 
 namespace tw::simulate {
 
-Names::Type::Type(Schema messages, const Facts& facts)
-    : schema(std::move(messages)), enumerators(facts, [facts] { return facts; }) {}
+Names::Type::Type(Schema messages, Facts of_ends)
+    : schema(std::move(messages)), facts(std::move(of_ends)), enumerators(facts, [this] { return facts; }) {}
 
 template <class Answer>
 Answer Names::ask(const protocol::Question& question) {
@@ -24,6 +24,12 @@ std::vector<Names::Port> Names::ports(const std::vector<std::string>& patterns) 
   for (const protocol::PortEntry& port : found.ports)
     all.push_back({port, &types_[first_type + port.schema]});
   return all;
+}
+
+Names::Port Names::port(const std::string& name) {
+  const std::vector<Port> found = ports({name});
+  if (found.size() == 1) return found.front();
+  throw Error("{} names {} ports; name one, such as {}", name, found.size(), found.front().name);
 }
 
 std::vector<protocol::FederateEntry> Names::federates(const std::string& pattern) {

@@ -11,9 +11,10 @@ namespace tw::simulate {
 class Names {
  public:
   struct Type {
-    Type(Schema messages, const Facts& facts);
+    Type(Schema messages, Facts of_ends);
 
     Schema schema;
+    Facts facts;
     Enumerators enumerators;
   };
 
@@ -24,6 +25,8 @@ class Names {
   explicit Names(const Plan& plan) : directory_(plan) {}
 
   std::vector<Port> ports(const std::vector<std::string>& patterns);
+  /// The name is of one alone.
+  Port port(const std::string& name);
   std::vector<protocol::FederateEntry> federates(const std::string& pattern);
 
  private:

@@ -35,13 +35,17 @@ bool Simulation::advance_to(Time time) {
   return !engine_.reached_stop();
 }
 
+void Simulation::settle() {
+  run_instant();
+  commit();
+}
+
 bool Simulation::finish() {
   for (Time until = end_; advance_to(later_by(until, Duration{1}));) {
-    run_instant();
+    settle();
     until = last_deadline();
     if (until <= engine_.now()) break;
   }
-  commit();
   return engine_.reached_stop();
 }
 

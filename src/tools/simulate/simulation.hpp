@@ -13,6 +13,9 @@ namespace tw::simulate {
 /// Calls throw Error if a federate is quarantined, after which the simulation is of no further use.
 class Simulation {
  public:
+  /// It leaves room for any delay.
+  static constexpr Time latest_end = forever / 2;
+
   /// It runs through the tag `end`, or until a federate requests a stop. `catalog` outlives it.
   Simulation(const Federation& federation, const abi::Catalog& catalog, const Plan& planned, Time end);
 
@@ -34,6 +37,8 @@ class Simulation {
 
   /// Does all the work before that time, and sets the clock to it. Returns false if the run is over by then.
   bool advance_to(Time time);
+  /// Does the work of the present time too.
+  void settle();
   /// Runs to the end, and on until no wait can time out any more. Returns false if some federate still waits.
   bool finish();
 
