@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Shedding](shedding.md) | Why did an overloaded host depose its leaders, and which ticks may be left out? |
 | [Full hosts](full-hosts.md) | How do normal threads get time on a host that real-time threads fill? |
+| [The full size](full-size.md) | Why did 3,000 vehicles collapse on a host that could carry them? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |

@@ -41,7 +41,7 @@ In each of the slight runs the misses ended with the shortage, and datagrams ros
 | e2bf3da18 | None had ended after 90 s | | | |
 | 38fcbac79, with the gap | Ended after 64 to 76 s, none with a clean stop | 33.1, 10.4, 9.1% | 5.6, 0.4, 0.4% | 32 to 39 s |
 
-An older build had 32 to 39% on time, so the gap may have lowered that. I had taken the three-core case for a model of this one. It has more vehicles for each core and now stops, so something else goes wrong at full size. That was not traced.
+An older build had 32 to 39% on time, so the gap may have lowered that. I had taken the three-core case for a model of this one. It has more vehicles for each core and now stops, so something else goes wrong at full size. That was [traced later](full-size.md), and the gap has since been made narrow and prompt.
 
 ## What else made overload dearer
 
