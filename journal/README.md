@@ -61,6 +61,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |
 | [New code](new-code.md) | Which code makes a step again, and when does a federate move to new code? |
 | [One table of names](table-of-names.md) | How do all versions, nodes and clients give a number the same name? |
+| [A frozen protocol](frozen-protocol.md) | How does a vehicle of this release go on working with every later one? |
 | [Messages that grow](messages-that-grow.md) | How does a type gain a field while vehicles of both versions run? |
 | [Logged Python state](logged-python-state.md) | How does a recovery do without the Python code that made the steps? |
 | [Python in child processes](python-children.md) | How do two versions of a Python module share nothing, and read only their own files? |

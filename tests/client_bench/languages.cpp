@@ -41,7 +41,7 @@ void time_each(std::string_view what, std::size_t bytes, int count, const std::f
   all();
   const std::chrono::duration<double, std::micro> cost = tw::os::read_clock(CLOCK_PROCESS_CPUTIME_ID) - used;
   const std::chrono::duration<double> took = tw::boot_time() - began;
-  fmt::print("| {} | {} | {:.2f} | {:.0f} |\n", what, bytes, cost.count() / count, count / took.count());
+  fmt::print("| {} | {} | {:.3f} | {:.0f} |\n", what, bytes, cost.count() / count, count / took.count());
 }
 
 /// The first second, in which it takes its seat, is not timed.
@@ -58,13 +58,16 @@ void time_ticks(std::string_view what, std::size_t bytes, const tw::Client& cloc
   time_each(what, bytes, ticks, [&] { run(ticks); });
 }
 
-void time_cpp(tw::Client& client, const Charge& charge, int count) {
+void time_cpp_messages(tw::Client& client, const Charge& charge, int count) {
   const auto publisher = client.publisher();
   const auto gate = publisher->port<Charge>("gate");
   time_each("C++ publishes", charge.note->size(), count, [&] {
     for (int sent = 0; sent < count; ++sent) publisher->publish(gate, charge);
     publisher->flush();
   });
+}
+
+void time_cpp_ticks(tw::Client& client, const Charge& charge) {
   tw::Roamer<Statement> roamer{client,
                                {.holder = "AGV-1",
                                 .commands = "shift.so_far",
@@ -82,7 +85,7 @@ void time_cpp(tw::Client& client, const Charge& charge, int count) {
   if (!roamer.counts("near")) throw std::runtime_error("the roamer had no commands");
 }
 
-void time_c(tw_client* client, const tw::Client& clock, const CCharge& charge, int count) {
+void time_c_messages(tw_client* client, const CCharge& charge, int count) {
   const tw_publisher_options publishing{.size = sizeof publishing};
   tw_publisher* publisher = nullptr;
   tw_port* gate = nullptr;
@@ -92,6 +95,10 @@ void time_c(tw_client* client, const tw::Client& clock, const CCharge& charge, i
     for (int sent = 0; sent < count; ++sent) must(tw_publish(gate, &charge, sizeof charge, nullptr, nullptr));
     must(tw_publisher_flush(publisher));
   });
+  tw_publisher_close(publisher);
+}
+
+void time_c_ticks(tw_client* client, const tw::Client& clock, const CCharge& charge) {
   const std::string command_type = type_text<Statement>();
   const tw_roamer_options roaming{.size = sizeof roaming,
                                   .holder = "AGV-1",
@@ -118,7 +125,6 @@ void time_c(tw_client* client, const tw::Client& clock, const CCharge& charge, i
   must(tw_roamer_counts(roamer, "near", &counts));
   if (!counts) throw std::runtime_error("the roamer had no commands");
   tw_roamer_close(roamer);
-  tw_publisher_close(publisher);
 }
 
 }  // namespace
@@ -132,11 +138,18 @@ int main(int count, char** arguments) try {
   tw_client* c_client = nullptr;
   must(tw_connect(&options, &c_client));
   fmt::print("| Call | Bytes | µs each | Each second |\n|---|---|---|---|\n");
-  for (const auto& [bytes, messages] : {std::pair{20U, 1'000'000}, {16'000U, 20'000}}) {
+  for (const auto& [bytes, messages] : {std::pair{20U, 500'000}, {16'000U, 5'000}}) {
     const std::string note(bytes, 'x');
+    const Charge charge{1, note};
+    const CCharge c_charge{1, true, {note.data(), note.size()}};
+    // One run differs from the next by more than the languages do.
+    for (int round = 0; round < 30; ++round) {
+      time_cpp_messages(client, charge, messages);
+      time_c_messages(c_client, c_charge, messages);
+    }
     for (int round = 0; round < 3; ++round) {
-      time_cpp(client, {1, note}, messages);
-      time_c(c_client, client, {1, true, {note.data(), note.size()}}, messages);
+      time_cpp_ticks(client, charge);
+      time_c_ticks(c_client, client, c_charge);
     }
   }
   tw_client_close(c_client);
