@@ -21,7 +21,8 @@ def encode(kind, value):
     if kind == "string":
         return encode("u8[]", value.encode())
     if many := re.fullmatch(r"(.*)\[(\d*)\]", kind):
-        return (b"" if many[2] else encode("u32", len(value))) + b"".join(encode(many[1], each) for each in value)
+        count = b"" if many[2] else encode("u32", len(value))
+        return count + b"".join(encode(many[1], each) for each in value)
     if kind.startswith("("):
         return bytes([kind[1:-1].split(" | ").index(value[0])]) + encode(*value)
     if number := re.fullmatch(r"([iu])(\d+)", kind):

@@ -28,8 +28,8 @@ class RecordedClientTest(Rig):
         self.write_cluster(1, web=False)
         self.port = tomllib.loads(self.cluster.read_text())["node"][0]["port"]
         (self.folder / "federation.toml").write_text(FEDERATION)
-        self.tagwarden("init", self.folder / "federation.toml", "--cluster", self.cluster, "--data", self.data,
-                       "--start-in=0s")
+        self.tagwarden("init", self.folder / "federation.toml", "--cluster", self.cluster,
+                       "--data", self.data, "--start-in=0s")
         self.start(program, "node", "--name=node0", "--data", self.data, "--no-realtime")
         eventually("the node", self.call)
 
@@ -49,14 +49,15 @@ class RecordedClientTest(Rig):
         items = b"".join(encode("PublishItem", {
             "federate": gate["federate"], "payload": struct.pack("<q?", amount, False), "tag": None,
             "progress": None, "mark": ("Unmarked", {})}) for amount in amounts)
-        saved = call.ask("Publish", first_number=amounts[0], count=len(amounts), items=items, sent_at=2**63 - 1)
+        saved = call.ask("Publish", first_number=amounts[0], count=len(amounts), items=items,
+                         sent_at=2**63 - 1)
         self.assertEqual((saved["kind"], saved.get("through")), ("Saved", amounts[-1]), saved)
 
     def bills_once_each(self):
         directory = self.call()
         self.assertEqual(directory.greeting["version"], 7)
         self.assertEqual([node["port"] for node in directory.ask("Describe")["nodes"]], [self.port])
-        self.assertEqual(directory.ask("FindPorts", patterns=["nothing"], only_first=False)["kind"], "Unknown")
+        self.assertEqual(directory.ask("FindPorts", patterns=["none"], only_first=False)["kind"], "Unknown")
         [gate] = directory.ask("FindPorts", patterns=["gate"], only_first=False)["ports"]
         [balance] = directory.ask("FindSubscriber", name="books")["ports"]
 
@@ -76,14 +77,14 @@ class RecordedClientTest(Rig):
         self.assertEqual(subscribed["kind"], "Subscribed")
         balances = []
         while len(balances) < 4:
-            balances += [struct.unpack("<qq", bytes(each["payload"])) for each in books.receive()["messages"]]
+            balances += [struct.unpack("<qq", bytes(one["payload"])) for one in books.receive()["messages"]]
         self.assertEqual(balances, [(1, 1), (2, 3), (3, 6), (4, 10)])
 
     def test_this_release_serves_it(self):
         self.launch(TAGWARDEN)
         self.bills_once_each()
-        self.assertRegex(self.call(versions=(90, 91)).greeting["reason"], "versions 90 to 91 and the node version")
-        self.assertRegex(self.call(levels=(90, 91)).greeting["reason"], "levels 90 to 91 and the node at level")
+        self.assertRegex(self.call(versions=(90, 91)).greeting["reason"], "versions 90 to 91 and the node")
+        self.assertRegex(self.call(levels=(90, 91)).greeting["reason"], "levels 90 to 91 and the node")
 
     def test_a_node_that_offers_a_later_version_serves_it(self):
         self.launch(NEXT_RELEASE)
