@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 #include "client/fork_guard.hpp"
 #include "client/handshake_pace.hpp"
-#include "client/trace.hpp"
 #include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
@@ -52,16 +51,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
                   framing::Dial::Handlers{connected, failed});
   }
 
-  std::string label;
-  void tr(const std::string& w) {
-    if (credentials_) trace(credentials_->holder().name, label + " " + w);
-  }
   void close() {
-    if (!closed_)
-      tr(welcome      ? "closed"
-         : has_spoken ? "gaveup-spoken"
-         : connected_ ? "gaveup-queued"
-                      : "gaveup-unreached");
     closed_ = true;
     error_code ignored;
     dial_.reset();
@@ -119,6 +109,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   Bytes outgoing;
   Bytes keyless_hello;  // It goes alone: only the answer shows who has taken the call.
+  bool can_wait = false;
   bool paused = false;
   bool refused = false;
   bool has_spoken = false;
@@ -132,15 +123,24 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     socket_.set_option(tcp::no_delay(true), error);
     if (failed(error)) return;
     connected_ = true;
-    tr("reached");
+    probe_host(true);
     heard_at = steady_now();
     if (credentials_) {
       const auto no_fork = hold_off_forks();
-      session_.emplace(credentials_, trust::Session::Side::caller);
+      session_.emplace(credentials_, trust::Session::Side::caller, can_wait);
     }
     if (session_) decrypt(0);
     flush();
     read();
+  }
+
+  /// The host's answers tell a call that waits in the node's queue from one whose path is dead.
+  void probe_host(bool does) {
+    constexpr int seconds = 1;
+    for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+      ::setsockopt(socket_.native_handle(), IPPROTO_TCP, option, &seconds, sizeof seconds);
+    error_code ignored;
+    socket_.set_option(tcp::socket::keep_alive{does}, ignored);
   }
 
   void decrypt(std::size_t bytes) {
@@ -155,7 +155,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void receive(std::size_t bytes) {
-    if (!has_spoken) tr("spoke");
     has_spoken = true;
     if (!welcome) pace_.note_step(steady_now() - heard_at);
     heard_at = steady_now();
@@ -195,7 +194,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))
       return refuse(fmt::format("its certificate is {}'s", session_->peer()->label()));
-    tr("welcome");
+    probe_host(false);
     reader_.set_limit(max_reply_bytes);
     flush();
   }
@@ -216,8 +215,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void fail(const std::string& cause) {
     if (closed_) return;
-    tr("failed " + cause);
-    closed_ = true;
     close();
     handlers_.closed(cause);
   }
@@ -245,13 +242,12 @@ Connection::Connection(boost::asio::io_context& io, const Address& address, Purp
   if (expected != nullptr && !levels) hello.levels = expected->levels;
   socket_ = std::make_shared<Socket>(io, credentials, expected, std::move(handlers));
   framing::append_frame(credentials ? socket_->outgoing : socket_->keyless_hello, hello);
-  static std::atomic<int> n;
-  socket_->label = fmt::format("c{} p{} {}", ++n, hello.purpose.index(), address.text());
-  socket_->tr("dial");
   socket_->connect(io, address);
 }
 
 Connection::~Connection() { socket_->close(); }
+
+void Connection::let_others_go_first() { socket_->can_wait = true; }
 
 Bytes& Connection::outgoing() { return socket_->outgoing; }
 

@@ -35,6 +35,8 @@ class Connection final : public Call {
   [[nodiscard]] Duration dead_air() const override;
   [[nodiscard]] bool reached() const override;
 
+  /// For a busy node. Call it as soon as this is made.
+  void let_others_go_first();
   /// Not from within a handler.
   void set_handlers(Handlers handlers);
   [[nodiscard]] bool has_closed() const;
