@@ -23,13 +23,25 @@ The description is JSON, so that a binding can pass it as a plain string. It com
 
 | | C++ | C | |
 |---|---|---|---|
-| A message of 20 bytes | 0.59 (0.52-0.67) | 0.69 (0.58-0.72) | **17% more, which misses the aim of a tenth** |
+| A message of 20 bytes | 0.59 (0.52-0.67) | 0.69 (0.58-0.72) | 17% more, but see below |
 | Millions of those a second | 2.07 (1.76-2.48) | 1.99 (1.75-2.46) | |
 | A message of 16 kB | 13.6 (11.2-15.5) | 14.2 (12.1-15.2) | |
 | A lone vehicle's tick, with 20 bytes | 238 (215-246) | 257 (180-289) | Nearly all of it is waking cold threads. |
 | The same with 16 kB | 333 (260-384) | 336 (315-385) | |
 
-**Wrong guess.** We took the small message's extra tenth of a microsecond for the three resizes of its buffer. Without them the gap fell from about 30% to 17%, which is within these runs' noise. It was not profiled.
+**The 17% was mostly noise.** One run of a million messages differs from the next by up to a factor of two, as the two threads meet at the publisher's lock more or less often, so six runs cannot show a tenth. The benchmark now takes turns 30 times. With the same library, the medians of a small message in five such runs on three cores were:
+
+| C++ | C | More |
+|---|---|---|
+| 0.641 | 0.651 | 2% |
+| 0.595 | 0.644 | 8% |
+| 0.558 | 0.587 | 5% |
+| 0.612 | 0.659 | 8% |
+| 0.571 | 0.637 | 12%, under `perf record` |
+
+In that profile the C layer's own functions had 5.7% of C's time, which bounds what a quicker encoder could gain. So it was left as it is. The rest is shared: the lock, the outbox and waking the client's thread.
+
+**Wrong guess.** We took the extra tenth of a microsecond for three resizes of the message's buffer, and removed them without a profile.
 
 ## What failed
 
