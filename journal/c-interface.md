@@ -29,7 +29,7 @@ The description is JSON, so that a binding can pass it as a plain string. It com
 | A lone vehicle's tick, with 20 bytes | 238 (215-246) | 257 (180-289) | Nearly all of it is waking cold threads. |
 | The same with 16 kB | 333 (260-384) | 336 (315-385) | |
 
-**The 17% was mostly noise.** One run of a million messages differs from the next by up to a factor of two, as the two threads meet at the publisher's lock more or less often, so six runs cannot show a tenth. The benchmark now takes turns 30 times. With the same library, the medians of a small message in five such runs on three cores were:
+**The 17% was mostly noise.** One run of a million messages differs from the next by up to a factor of two, most likely as the two threads meet at the publisher's lock more or less often, so six runs cannot show a tenth. The benchmark now takes turns 30 times. With the same library, the medians of a small message in five such runs on three cores were:
 
 | C++ | C | More |
 |---|---|---|
