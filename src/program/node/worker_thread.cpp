@@ -310,7 +310,6 @@ void WorkerThread::loop() {
     finish_moves();
     rehearsal_.poll(*worker_, copies_);
     worker_->set_crowded(crowding_.is_crowded(woke) || priority_.is_host_full());
-    worker_->set_thrifty(queueing_.usual_wait(woke) > 40us);
     const Duration rest = worker_->poll();
     heed_verdicts();
     const Duration polled = clock_.monotonic();

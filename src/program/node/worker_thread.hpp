@@ -12,7 +12,6 @@
 #include "node/witness.hpp"
 #include "os/crowding.hpp"
 #include "os/governed_priority.hpp"
-#include "os/queueing.hpp"
 #include "shard/worker/worker.hpp"
 
 namespace tw::node {
@@ -102,7 +101,6 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   bool has_asked_for_priority_ = false;
   os::GovernedPriority priority_;
   os::Crowding crowding_;
-  os::Queueing queueing_;
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;

@@ -74,10 +74,8 @@ Duration Cycle::next_at(Index uncommitted) const {
 void Cycle::begin(Duration now, Time local) {
   if (!std::exchange(knows_slack_, true)) {
     least_slack_ = least_slack_of(state_);
-    slot_ = std::clamp(least_slack_ / cycles_in_slack, short_cycle, order::longest_cycle);
+    longest_ = std::clamp(least_slack_ / cycles_in_slack, short_cycle, order::longest_cycle);
   }
-  const bool skips_slot = is_thrifty_ && ticks_ == Ticks::many_apart && state_.pools.has_seats();
-  longest_ = skips_slot ? 2 * slot_ : slot_;
   phase_ = Phase::running;
   began_ = now;
   to_grid_ = longest_ - std::max(local, Time{}) % longest_;
@@ -115,7 +113,7 @@ Duration Cycle::seal_at(const Demand& demand) const {
 
 void Cycle::charge(const Demand& demand, Duration now) {
   if (now < on_grid_at(demand)) {
-    haste_from_ = std::max(haste_from_, now - most_saved_haste * slot_) + slot_;
+    haste_from_ = std::max(haste_from_, now - most_saved_haste * longest_) + longest_;
   } else if (!is_running()) {
     next_slot_ = began_ + to_grid_;
   }

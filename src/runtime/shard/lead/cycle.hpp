@@ -22,10 +22,6 @@ class Cycle {
   /// Maxwaits are about to change.
   void forget_slack() { knows_slack_ = false; }
 
-  /// While its host is nearly full, a shard with seats works in cycles of twice the length. An entry costs
-  /// about a millisecond of processor time, which is then worth more than the slack.
-  void set_thrifty(bool thrifty) { is_thrifty_ = thrifty; }
-
   /// The earliest time for the next one. `uncommitted`: the entries that are on their way.
   [[nodiscard]] Duration next_at(Index uncommitted) const;
   [[nodiscard]] bool is_running() const { return phase_ == Phase::running; }
@@ -68,9 +64,7 @@ class Cycle {
   const Ticks ticks_ = ticks_of(state_.spec);
   bool knows_slack_ = false;
   Duration least_slack_{};
-  Duration slot_{};  // Of the grid.
-  bool is_thrifty_ = false;
-  Duration longest_{};  // One slot or two.
+  Duration longest_{};
   Phase phase_ = Phase::ended;
   Duration began_ = Duration::min();
   /// From `began_` to the next multiple of `longest_` in local time. Busy shards keep to those, so that they

@@ -53,7 +53,6 @@ class Leader {
   [[nodiscard]] Duration next_cycle_for_seats() const {
     return state_.pools.by_name().empty() ? forever : cycle_.next_at(gate_.uncommitted_entries());
   }
-  void set_thrifty(bool thrifty) { cycle_.set_thrifty(thrifty); }
   void on_client_closed(ClientId client) { requests_.forget(client); }
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
   void quarantine(std::uint32_t federate, const order::Failure& failure);

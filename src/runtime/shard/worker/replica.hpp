@@ -70,14 +70,11 @@ class Replica {
   void set_hurried(bool hurried);
   /// Whether this copy would get its shard in the same failure as `other`, and has the better claim to.
   [[nodiscard]] bool inherits_ahead_of(const Replica& other) const;
-  void set_thrifty(bool thrifty) {
-    if (leader_) leader_->set_thrifty(thrifty);
-  }
+  /// Whether the thread leads a guest, or would get another along with this shard.
   void set_crowded(bool crowded) {
     consensus_.set_crowded(crowded);
     takeover_.standby().set_crowded(crowded);
   }
-  /// Whether the thread leads a guest, or would get another along with this shard.
   void set_has_guest(bool has_guest) { consensus_.set_has_guest(has_guest); }
 
   /// Adds its signs of life, to be repeated for at most that long.

@@ -255,7 +255,6 @@ Duration Worker::poll() {
   presence_.begin_turn();
   for (auto& [shard, replica] : replicas_) {
     replica->set_crowded(is_crowded_);
-    replica->set_thrifty(is_thrifty_);
     sleep = std::min(sleep, replica->poll(heard_));
     presence_.show_if_turn_is_long();
   }

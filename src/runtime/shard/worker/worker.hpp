@@ -59,8 +59,6 @@ class Worker {
   [[nodiscard]] bool has_no_cycle_before(Duration time) const;
   /// See Consensus::set_crowded.
   void set_crowded(bool crowded) { is_crowded_ = crowded; }
-  /// See Cycle::set_thrifty.
-  void set_thrifty(bool thrifty) { is_thrifty_ = thrifty; }
 
   /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
@@ -110,7 +108,6 @@ class Worker {
   LesserShare copies_share_;
   bool far_off_ = false;
   bool is_crowded_ = false;
-  bool is_thrifty_ = false;
   BeaconNetwork network_;
   RelayTree relays_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
   StopLine stop_line_{relays_};
