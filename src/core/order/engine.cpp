@@ -285,8 +285,6 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
     urgency_.add_step(tag.time, member.latest_start);
     // That may be long past, as with a short `absent_after`, while this limit can still be kept.
     urgency_.add_step(tag.time, shifted(old_maxwait, member.shift));
-  } else {
-    urgency_.add_inner_step(tag.time, member.latest_start);
   }
   if (member.maxwait < old_maxwait) member.lowered.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});

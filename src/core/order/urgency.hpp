@@ -7,7 +7,6 @@ namespace tw::order {
 struct LatestStarts {
   Time of_all = forever;
   Time of_exports = forever;  // Of the work that other shards wait for, less what is left to them.
-  Time of_steps = forever;    // Also of those whose work stays in the shard, which hurry no entry.
 };
 
 /// The latest starts of the most pressing work in the open batch. What is long overdue has no deadline left
@@ -17,9 +16,6 @@ class Urgency {
   explicit Urgency(const Recorder& clock) : clock_(clock) {}
 
   void add_step(Time tag, Duration latest_start) { lower(starts_.of_all, later_by(tag, latest_start)); }
-  void add_inner_step(Time tag, Duration latest_start) {
-    lower(starts_.of_steps, later_by(tag, latest_start));
-  }
   /// Later shards may each lose a little on a slow disk or line, and a long path has many of them.
   void add_export(Time tag, Duration latest_start, Duration hop) {
     const Time due = later_by(tag, latest_start);

@@ -97,14 +97,14 @@ Duration Cycle::on_grid_at(const Demand& demand) const {
 }
 
 Duration Cycle::wanted_at(const Demand& demand) const {
-  const auto [of_all, of_exports, of_steps] = demand.starts;
+  const auto [of_all, of_exports] = demand.starts;
   const Duration slack_ends = before(std::min(of_all, of_exports), short_cycle);
   const Duration due = std::max(std::min(ends_at(demand.uncommitted), slack_ends),
                                 sealed_at_ + std::min(length(demand.uncommitted), short_cycle));
   // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
   // no slack to spare for work that has more of them ahead.
   const bool is_pressing = demand.client_waits || (demand.is_slow && of_exports != forever);
-  return is_pressing ? due : std::max(due, may_wait_until(std::min(of_all, of_steps)));
+  return is_pressing ? due : std::max(due, may_wait_until(of_all));
 }
 
 Duration Cycle::seal_at(const Demand& demand) const {

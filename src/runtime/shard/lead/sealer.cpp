@@ -21,7 +21,7 @@ bool Sealer::is_awaited() const {
 
 Cycle::Demand Sealer::demand(Duration now) const {
   order::LatestStarts starts = engine_.latest_starts();
-  for (Time* start : {&starts.of_all, &starts.of_exports, &starts.of_steps}) {
+  for (Time* start : {&starts.of_all, &starts.of_exports}) {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);
   }
   return {starts, gate_.uncommitted_entries(), gate_.has_actions(),
