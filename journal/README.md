@@ -150,6 +150,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Cold memory](cold-memory.md) | Why does a worker's tick cost ten times its roofline, and what did each remedy gain? |
+| [Late workers](late-workers.md) | What does a worker cost on a host that is nearly full, and why do longer cycles not help there? |
 | [Where the time goes](where-the-time-goes.md) | At full size, what do a decision's stages and the host's cores do, beside the limit? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |

@@ -118,4 +118,4 @@ At 4.5 million messages a second on eight cores, a run was 0.7 s late and sent 9
 ## What it costs a small federation
 
 Four nodes at a hundredth of the port had a p99.9 of 7, 8 and 8 ms with all of these changes, against 4 ms in each of three runs before. No decision was missed. We guess that it is because only work that leaves a shard hurries an entry now, but did not trace it.
-We keep the changes, since that is a fifth of the deadline, and a vehicle's tick is a fifth cheaper.
+It has [since been traced](late-workers.md#a-slow-link-and-a-small-federation). We keep the changes, since that is a fifth of the deadline, and a vehicle's tick is a fifth cheaper.
