@@ -86,6 +86,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
 | [A seat's core](seat-core.md) | What does a vehicle do in each tick, and why does that still cost twice what a model takes? |
 | [A vehicle's tick, packed](dense-vehicles.md) | How much of a vehicle's cost is cold memory, and should a surge's readings share datagrams? |
+| [The price of a vehicle's turn](price-of-a-turn.md) | What do a thread's turn and a spool's wake-up cost, and how many vehicles should share a thread? |
 | [A fleet that returns](returning-fleet.md) | Which handshakes does a vehicle need after an outage, and which can wait? |
 | [The cipher](cipher.md) | Which library seals a small packet soonest? |
 | [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
