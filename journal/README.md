@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Shedding](shedding.md) | Why did an overloaded host depose its leaders, and which ticks may be left out? |
 | [Full hosts](full-hosts.md) | How do normal threads get time on a host that real-time threads fill? |
+| [The full size](full-size.md) | Why did 3,000 vehicles collapse on a host that could carry them? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
 | [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |
@@ -61,6 +62,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |
 | [New code](new-code.md) | Which code makes a step again, and when does a federate move to new code? |
 | [One table of names](table-of-names.md) | How do all versions, nodes and clients give a number the same name? |
+| [A frozen protocol](frozen-protocol.md) | How does a vehicle of this release go on working with every later one? |
 | [Messages that grow](messages-that-grow.md) | How does a type gain a field while vehicles of both versions run? |
 | [Logged Python state](logged-python-state.md) | How does a recovery do without the Python code that made the steps? |
 | [Python in child processes](python-children.md) | How do two versions of a Python module share nothing, and read only their own files? |
@@ -85,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
 | [A seat's core](seat-core.md) | What does a vehicle do in each tick, and why does that still cost twice what a model takes? |
 | [A vehicle's tick, packed](dense-vehicles.md) | How much of a vehicle's cost is cold memory, and should a surge's readings share datagrams? |
+| [The price of a vehicle's turn](price-of-a-turn.md) | What do a thread's turn and a spool's wake-up cost, and how many vehicles should share a thread? |
 | [A fleet that returns](returning-fleet.md) | Which handshakes does a vehicle need after an outage, and which can wait? |
 | [The cipher](cipher.md) | Which library seals a small packet soonest? |
 | [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
@@ -149,6 +152,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Cold memory](cold-memory.md) | Why does a worker's tick cost ten times its roofline, and what did each remedy gain? |
+| [Late workers](late-workers.md) | What does a worker cost on a host that is nearly full, and why do longer cycles not help there? |
 | [Where the time goes](where-the-time-goes.md) | At full size, what do a decision's stages and the host's cores do, beside the limit? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
