@@ -26,7 +26,7 @@ class StoppedFolders : public Unpacked, public testing::WithParamInterface<std::
   StoppedFolders() { unpack(GetParam(), "stopped"); }
 };
 
-const auto released = testing::Values(1U, 2U, 3U, 4U, 5U);
+const auto released = testing::Values(1U, 2U, 3U, 4U, 5U, 6U);
 
 const auto name_of_format_and_end = [](const auto& test) {
   return fmt::format("{}_{}", std::get<0>(test.param), std::get<1>(test.param));
@@ -202,7 +202,7 @@ TEST_F(BusyFolders, ThatWereKilledUnderALeaseGoOnWithEveryTick) {
   expect_every_tick(killed);
 }
 
-const auto since_format_3 = testing::Values(3U, 4U, 5U);
+const auto since_format_3 = testing::Values(3U, 4U, 5U, 6U);
 
 class LaggingFolders : public BusyFolders, public testing::WithParamInterface<std::uint32_t> {};
 
@@ -223,8 +223,8 @@ class PythonFolders : public Unpacked,
  protected:
   PythonFolders() {
     unpack(format_, "python-" + end_, format_ < 3 ? "python" : "folders");
-    write("depot.toml",
-          "files = [\"tariff.py\"]\n" + read_text(folder_ / "depot.toml"));  // The upgrade's step.
+    if (format_ < 6)  // The upgrade's step.
+      write("depot.toml", "files = [\"tariff.py\"]\n" + read_text(folder_ / "depot.toml"));
   }
 
   void expect_replay() {

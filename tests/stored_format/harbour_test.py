@@ -11,7 +11,7 @@ from harbour import BILLED, HERE, PATIENTLY, Harbour
 def in_each_format(test):
     @functools.wraps(test)
     def run(self):
-        for self.format in (4, 5):
+        for self.format in (4, 5, 6):
             with self.subTest(format=self.format):
                 self.setUp()
                 test(self)
