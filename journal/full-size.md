@@ -49,6 +49,25 @@ In a later run, 2 in 40 was too little (87 to 96%), and 1.5 in 20 no better than
 A wake-up costs 15 to 50 µs on this host, and the port makes 150,000 a second. So turns of 2 ms in place of 1 saved about three cores, but calm then fell to 99.997%, since less time is left to repair a loss. Hence the stretch follows the need.
 An edge's tick is now 12 to 14 µs in calm, and 15 to 16 in the surge. Two thirds of that is the kernel's, and half is `sendmmsg`, which on loopback also delivers.
 
+## Where that leaves it
+
+| Build | Host | On time | Also |
+|---|---|---|---|
+| 410dc3ca6, with and without the surge | Quiet | 69%; 7% | p99.9 of 28 and 32 s, and no clean stop |
+| The changes above, for 61 s, with another gap in four of its six surges | Quiet | 99.3% | The two surges with the chosen gap had worst seconds of 99.99 and 95.6% |
+| With cheaper vehicles and workers too, for 12 s | Other work took about 6 cores | 90.0% | 70% informed, and a clean stop |
+| 0c3f606d6, for 12 s | Quiet | All but 2 of 2,970,000 | 99.86% informed, 45 fail-safe stops, p99.9 of 29 ms, and 14.2 + 9.3 cores |
+
+The margin is thin. The surge leaves 1.5 to 2 cores idle, and when none is left, half of its decisions are late. That is worse than in proportion: each gap ends in a burst, and timeouts and fail-safes still cost about three cores. The port is back to 99% within about two seconds.
+
+**A fleet that returns is still slow.** With every node down for 6 s, 3,000 vehicles were 52% on time 2 s after the restart, and 72 to 81% from 4 s until the run ended at 9 s. Other work may have shared the host.
+Calls kept coming at 3,000 to 7,000 a second, far more than the vehicles need, and listeners turned some away. In a quiet run, whose decisions were not recorded, they had fallen to 1,000 after 10 s. Who makes them was not traced.
+A silent seat is dear, too: with half of the fleet away, the workers took 12 cores.
+
+**A surge is still not confined.** At a quarter of the size with a surge of 25, and compilers on the same host, the other zones were 90.9% on time over the run. The busiest worker was 93% full, and nothing was missed from 0.3 s after the surge.
+
+**Not run:** a shortage of exactly a fifth of the cores, and the stop on three cores that are asked for twice what they can carry, which the wider gap had been built for.
+
 ## What gained nothing
 
 | Tried | Result |
