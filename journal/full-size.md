@@ -73,7 +73,7 @@ A silent seat is dear, too: with half of the fleet away, the workers took 12 cor
 | Tried | Result |
 |---|---|
 | The programs' code on huge pages, with all heaps | Vehicles and workers were unchanged. The edges fell by 0.3 cores, which led to packing their clients. |
-| Workers that nap for 1 ms before they listen | No change that showed. |
+| Workers that nap before they listen | 1 ms changed nothing that showed in calm. But of ten overloads of a second in one run, the two with naps of 1.5 ms were the only ones to end cleanly. That was before the narrow gap, and was not followed up. |
 | No entries off the grid | It did not end the bad state. |
 | Syncs above edges above workers | Worse, 51% against 79%, but other work spoiled both runs. |
 | Other compiler flags, or another allocator | Not built. The libraries are linked statically and without semantic interposition already, and `malloc` and `free` have under 3% of the profile. |
