@@ -1,4 +1,7 @@
-"""Reads Markdown pages. docs/internals/development.md lists the marks that may follow a code block's language."""
+"""Reads Markdown pages.
+
+docs/internals/development.md lists the marks that may follow a code block's language.
+"""
 
 import re
 from dataclasses import dataclass

@@ -45,6 +45,8 @@ set_tests_properties(simulation.seeds simulation.cramped simulation.allowances s
 add_test(NAME simulation.move_of_busy_log COMMAND tagwarden-sim --seeds 2007700050 --jobs 1)
 # A reader that is owed little pins idle entries, and must be cut for those too.
 add_test(NAME simulation.idle_entries_are_cut COMMAND tagwarden-sim --seeds 4500014 --jobs 1)
+# A new leader inherits a hold, and has room by its first commit.
+add_test(NAME simulation.inherited_hold_ends COMMAND tagwarden-sim --seeds 1000591 --jobs 1)
 set_tests_properties(simulation.move_of_busy_log PROPERTIES TIMEOUT 1800)
 
 # Recovery then contradicts what was let out, and each witness must notice.

@@ -1,4 +1,7 @@
-"""Writes a folder from which each of many hosts runs its node of the port. See docs/internals/many-machines.md."""
+"""Writes a folder from which each of many hosts runs its node of the port.
+
+See docs/internals/many-machines.md.
+"""
 
 import argparse
 import json

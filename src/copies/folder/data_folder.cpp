@@ -100,7 +100,7 @@ std::uint32_t promise_of(const fs::path& folder) {
 }
 
 /// Call it before any other file is read, since those may be of a later format.
-const fs::path& keep_promise_of(const fs::path& folder) {
+fs::path keep_promise_of(const fs::path& folder) {
   const std::uint32_t level = promise_of(folder);
   if (const Build& own = own_build(); level > own.levels.highest) {
     throw Error(

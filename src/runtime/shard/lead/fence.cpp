@@ -115,6 +115,7 @@ Time Fence::oldest_in(Receivers which, Duration now) const {
 }
 
 Duration Fence::due_at(Duration now) const {
+  if (inherits_hold_ && parts_.gate.released() >= first_entry_) return Duration::min();
   if (is_full() ? logged_ >= pace_bytes && !past_pace_ : room_.at_quota() || outruns_room(engine_.horizon()))
     return Duration::min();
   const bool busy = position_ == Time::min() || keeps_step_ ||
@@ -136,19 +137,19 @@ bool Fence::review(Duration now) {
   }
   past_pace_ = logged_ >= pace_bytes;
   // Only its first commit tells a new leader how much room its followers have.
-  const bool inherits_hold = held_.is_held && parts_.gate.released() < first_entry_;
-  review_debts(inherits_hold || is_at_limit() || outruns_room(reached));
+  inherits_hold_ = held_.is_held && parts_.gate.released() < first_entry_;
+  review_debts(inherits_hold_ || is_at_limit() || outruns_room(reached));
   const bool pauses =
-      inherits_hold || is_spent_ || (parts_.spec.realtime ? is_out_of_disk() : room_.at_quota());
+      inherits_hold_ || is_spent_ || (parts_.spec.realtime ? is_out_of_disk() : room_.at_quota());
   if (std::exchange(held_.is_held, pauses) != pauses) parts_.note(held_);
   Time position = for_receivers_ = later_by(oldest_in(Receivers::binding, now), lead_);
   awaited_ = forever;
   keeps_step_ = !pauses && outruns_room(reached);
   // A store shrinks again once its receiver has taken the messages, but they then wait there.
   has_piled_up_ = room_.used() >= pace_bytes || (has_piled_up_ && reached < engine_.now() - between_reviews);
-  is_full_ = inherits_hold || is_at_limit() || keeps_step_;
+  is_full_ = inherits_hold_ || is_at_limit() || keeps_step_;
   if (is_full_) {
-    const bool stands = inherits_hold || is_spent_ || !debts_.is_current() || has_laggard(now);
+    const bool stands = inherits_hold_ || is_spent_ || !debts_.is_current() || has_laggard(now);
     const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (!stands) awaited_ = oldest;
     // A small store is not what fills a disk, and is not worth a slower return to the deadlines.

@@ -71,6 +71,7 @@ class Fence {
   Debts debts_;
   Cutter cutter_;
   Index first_entry_ = parts_.gate.open_index();  // Of this leader.
+  bool inherits_hold_ = false;                    // At the last review.
   bool is_full_ = false;
   bool is_spent_ = false;  // A reader that allows no gap has used up an allowance of its own.
   Time position_ = forever;
