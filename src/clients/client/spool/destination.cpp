@@ -96,7 +96,7 @@ class PortOfSpool final : public SpoolDestination {
     relay_->wait_saved(relay_->send_all(open_port(), items));
   }
 
-  void run_reminder(std::function<Duration()> step) override {
+  void run_reminder(const std::function<Duration()>& step) override {
     hub_->run([&] { alarm_.emplace(hub_->io(), [this, step] { alarm_->set(step()); }).set({}); });
   }
 

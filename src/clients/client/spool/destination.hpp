@@ -42,7 +42,7 @@ class SpoolDestination {
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;
   /// Has `step` run on the client's thread, and again after each time that it returns.
-  virtual void run_reminder(std::function<Duration()> /*step*/) {}
+  virtual void run_reminder(const std::function<Duration()>& /*step*/) {}
   /// For that step, so it waits for nothing. Returns false if the last such item is not saved, or in trouble.
   virtual bool remind(const Outgoing& /*silence*/) { return false; }
   /// Since `begin`, and of any kind.
