@@ -58,3 +58,8 @@ A model that wrote none of them read every edit to an existing test or fixture u
 `SecondFailure` now waits until every copy is current before its faults. The faults and the assertions are unchanged. A second reader found that the old test could kill a copy before it had joined, for which nothing is promised, and that the new one is as strict on the rest.
 
 **That was a wrong guess at the failure which led to it.** Under the thread sanitizer a shard had waited for the dead node, and it did so again with the wait. No shard had a leader, so the whole file of marks was gone. Another pass of the tests ran in another mount namespace, where this test's folders did not exist, and one of its nodes had swept the file while nobody held its lock. Beside a loop of such starts, five runs of six failed. With a place for marks in each pass, none of six did. The same can happen to containers that share a place, so it is a known issue.
+
+## The oldest incident records on a full disk
+
+Seed 5000923 failed at 495e11460, since one copy lacked its first records. Its disk had run short while it kept 762 KB of them, so it dropped the oldest quarter after counting them, as [it should](../docs/internals/disks.md). No seed had reached that before, and the check knew only of records that a full disk never takes.
+The check now lets a copy whose disk was full lack records only if its own counts cover their times, and each input's timeouts and tardy messages. That is a new excuse, though a narrow one.

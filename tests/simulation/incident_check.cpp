@@ -1,5 +1,7 @@
 #include "simulation/incident_check.hpp"
 
+#include "audit/kept_incidents.hpp"
+
 namespace tw::simulation {
 namespace {
 
@@ -47,6 +49,28 @@ Records records_on(World& world, ShardId shard, WorkerAddress copy, Index throug
   return found;
 }
 
+/// Whether the copy has counted each record that it lacks, as it must before it drops its oldest for room.
+/// Both lists are sorted.
+bool has_counted(World& world, ShardId shard, WorkerAddress copy, const History& history,
+                 const Records& expected, const Records& found) {
+  audit::KeptIncidents kept;
+  kept.add(storage::LogReader{world.cluster.host(copy.node).volumes().at(shard).incidents});
+  const history::Evicted& counted = kept.evicted();
+  std::map<Index, std::uint64_t> lacking;
+  std::ranges::set_difference(expected.all, found.all, std::inserter(lacking, lacking.end()));
+  history::Evicted owed;
+  for (const Written& written : history.entries) {
+    if (lacking.contains(written.entry.index)) owed.add({written.entry.index, {}, *written.entry.payload});
+  }
+  return counted.from <= owed.from && owed.until <= counted.until &&
+         std::ranges::all_of(owed.counts, [&](const history::InputCount& one) {
+           return std::ranges::any_of(counted.counts, [&](const history::InputCount& other) {
+             return other.federate == one.federate && other.input == one.input &&
+                    other.timeouts >= one.timeouts && other.tardy >= one.tardy;
+           });
+         });
+}
+
 }  // namespace
 
 void check_incidents(World& world, const Faults& faults, const ShardSpec& shard, const History& history) {
@@ -74,6 +98,9 @@ void check_incidents(World& world, const Faults& faults, const ShardSpec& shard,
                          shard.id);
     } else if (may_lack) {
       world.count("reached: incidents lost to full disks, or to two lost in quick succession");
+    } else if (faults.was_full(copy.node, shard.id) &&
+               has_counted(world, shard.id, copy, history, sorted, found)) {
+      world.count("reached: the oldest incidents are only counted, on a disk that was full");
     } else {
       world.outcome.fail("incidents", "node {} lacks records of entry {} of shard {}", copy.node,
                          std::ranges::mismatch(sorted.all, found.all).in1->first, shard.id);
