@@ -37,3 +37,39 @@ A fleet's first connection is as it was: a vehicle needs the directory, two lead
 ## What went wrong
 
 A link does not ask a follower that has its standing question, since that would tell of a takeover by itself. But now the question could lie in a tunnel that had yet to be dialled, so a takeover soon after the return cost a second. I found that by reading, after a run with two takeovers had taken 5.0 s, and did not trace that run. The question now counts only once its tunnel is set up.
+
+## The moves that were billed late
+
+With 3,000 vehicles on 40 machines, some moves were [unbilled after 10 s](separate-machines.md#the-field-port-beside-the-bare-probe). The port's report now says whether such a move is still in its spool, or has been saved.
+It happened again in three runs of five, with 136 moves in the one whose nodes started only 4 s ahead. **None of the 19 that the reports printed was lost**: the federation had saved each by the end. In the two spools that we followed to their sending, the moves had waited there until just after the last statement.
+
+Every spool calls the one node that leads billing, and that node makes 400 to 700 handshakes a second. So its queue takes 5 s or more, and these made it worse.
+
+| In the trace | Now |
+|---|---|
+| The node hung up on a call after 5 s, even if it had spent them in the node's own queue. Past 2,048 calls it ended the oldest, which had already cost it work. | The 5 s count from its turn, and the last in the queue makes room. |
+| A client took 2 to 4 s of silence for a dead path, and went to the back of the queue. | TCP probes the host each second until the greeting. A call whose host answers keeps its place for 20 s. |
+| After a second with no answer it also dialled five spares. Each of those shook 3,000 hands for nothing. | They wait for 10 s while a copy's host has the call. |
+| A zone's vehicles stood behind the spools, if their leader's node also had a copy of billing. | A call says by ALPN that it can wait, and has a slower queue. |
+| Where a first call got through after a second had been dialled, the client forgot the first. It then shook hands again, or took the node for one that it had yet to reach. | It uses whichever gets through. |
+| Each node had its own longest wait, so after an outage a follower was as often dialled first. It named a leader that the client had not dialled, which passed for being cut off. Half of the spools took a detour. | They have one wait. |
+| **A detour never ended.** The leader's own answer was passed over, since its term was no later. No test covered the way back. | It ends. |
+
+The guess had been that real-time threads starve the first handshake. The node's thread did wait about as long as it ran, but most of the work that it got through was needless.
+Some paths between two machines also stood still for 10 s or more, as seen from stalls that ended together on one host. We take that for the farm's tunnel. A client on a detour could not leave such a path.
+
+These are single runs on two clusters, and the second one's hosts withheld more. The changes were measured only together. Times count from the last node's being ready.
+
+| 3,000 vehicles on 40 machines | Before | After |
+|---|---|---|
+| All connect 8 s before the start: the last has its seat after | 5.6 s; 2,818 within 3 s | 3.0 s |
+| Handshakes of a vehicle in 12 s | 14.0 | 10.8 |
+| All connect 4 s before the start: the last seat; the last spool | 15.8 s; 25.8 s | 11.4 s; 14.3 s |
+| Every node is down for 6 s: the last is back at its zone's leader after | 5.7 s; 2,976 within 3 s | 3.3 s; 2,998 within 3 s |
+| The same: those with a fresh command within 3 s | 2,615 | 1,971 |
+| The same: the last spool is back after | 7.7 s | 10.7 s |
+| Moves unbilled after 10 s, in the two runs | 136, 4 | 0, 0 |
+
+**So the fleet is connected in about 3 s, but not all have fresh commands.** On the second cluster some zones were late with or without an outage: the run with none was 57% on time.
+
+A vehicle needs a directory, two leaders and four followers. The rest are the clock's poll while the nodes are too new to confirm the time, and the search for forgotten seats. Resuming TLS sessions, or a second thread for handshakes, was not tried.

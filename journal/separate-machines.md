@@ -247,7 +247,7 @@ These single runs of 750 with the surge were on a third cluster, whose hosts wit
 **Billing is one shard, and all 3,000 spools call its three nodes.** Those hold over 3,000 sockets, and turned calls away. The planner counts a spool as one message a second. In d6f3cc2b7 a seat's port counts for 150 events. Billing stayed in one shard, but its node led fewer zones. One run gave 60.1% beside 63.7%, so it was reverted.
 
 **In four of seven runs with 3,000, 3 to 30 moves were unbilled after 10 s.** Nothing was billed twice or out of order. The vehicles concerned had no move billed at all. Of 13 that we looked at, nine began the run parked and first signed on 2 to 4 s into it, and four were on a host that lost half of its cores.
-We guess that the spool's first handshake starves behind real-time threads, at one end or the other. The spools were gone before we could look. This is open.
+We guess that the spool's first handshake starves behind real-time threads, at one end or the other. The spools were gone before we could look. It was [traced later](returning-fleet.md#the-moves-that-were-billed-late).
 
 Two earlier sets of runs with 3,000 were lost. In one, the kit threw the vehicles' figures away because the first host was late, which is mended. In the other we again destroyed the first host before seeing that its files had been too large to fetch.
 
@@ -289,14 +289,39 @@ The clock check first gave errors of 5 ms, since all hosts asked at once and met
 ## The unbilled moves, and a fleet that calls at once
 
 The questions are where the spools of the unbilled moves stand, and whether they still have them. One box has never shown it, so this takes the same 40 machines, with a trace of each spool's steps and each call.
-The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it.
+The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it. A later cluster asked whether the mended handshakes do better.
 
-## A thousand machines, beside the bare probe
+The answers are in [A fleet that returns](returning-fleet.md#the-moves-that-were-billed-late). The first cluster's traces were lost, because we gave it back before reading that they had been too large to fetch. That is the third time.
 
-A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearse the scripts first.
+## Five hundred machines, beside the bare probe
 
-The farm refused more than 500, so the question is put to 500, at scale 5.
+A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearsed the scripts first.
 
-## The fleet again
+**The farm refused more than 500, so the thousand has still not run.** This is scale 5 at 8cce6f6ed: 100,000 federates and 10.2 million messages a second, on 83 cores. Runs took 14 s, in turn with the probe, on one seed. The first machine had eight cores, for the commands and the merge, and its node kept to one of them.
 
-The question is whether the mended handshakes bill every move, and bring 3,000 vehicles back within 3 s, on the same 40 machines.
+| Weather | | On time, % | Informed, % | The yard on time, % | Takeovers |
+|---|---|---|---|---|---|
+| Calm | The probe | 99.26, 99.08, 99.30 | 92.8, 93.1, 92.1 | 97.4, 97.0, 96.6 | |
+| | The port | **99.14, 99.73, 99.68** | 96.6, 98.3, 97.9 | 98.9, 99.5, 99.5 | 193, 191, 203 |
+| Ten kills, pauses and cuts in one run of 30 s | The port | 99.72 | 98.1 | 99.6 | 336 |
+| 1 ms of delay, 1% loss and 5 ms of skew | The probe | 99.17, 99.20, 99.23 | 88.3, 88.2, 88.3 | 94.4, 94.8, 93.7 | |
+| | The port | **95.07, 95.15, 94.54** | 79.6, 77.9, 78.0 | 86.2, 86.7, 88.0 | 447, 500, 551 |
+
+Every stop completed, and `verify` found no violation in any run. The earlier design had 74 to 90% in calm here. In calm the port now misses less than the probe by the medians, and as little as on 100 machines. **With loss it misses six times as much**, which is about the five times of the 100.
+The probe repairs nothing: a lost packet costs it a timeout, and the decision is still on time. The port sent 1.8 times the packets, took 103 cores and had more than twice the takeovers. Which of those makes its decisions late was not traced.
+The faults fell on any node, and two in three lead nothing, so that run says little about takeovers.
+
+| | Median node | The most | Nodes past the target |
+|---|---|---|---|
+| Sockets, in each weather | 76 to 84 | 292 to 394 | Up to 3 past 300 |
+| Packets a second, in calm and under faults | 750 to 1,030 | 5,500 to 5,960 | None past 6,000 |
+| The same with loss | 1,400 to 1,500 | 7,900 to 8,700 | 16 to 18 |
+
+The three with most sockets each lead a shard of billing, with 36 to 62 inbound links, beside one with deadlines.
+
+In one more calm run, `status` took 1.4, 0.7 and 0.7 s under load. An `apply` of one param to 15,000 guards took 6.8 s, and 6.2 s to undo. `stop` took 3.3 s. That run was 99.69% on time.
+On nine machines the three took 0.07, 1.2 and 0.5 s. Planning this federation takes the command 1.7 s on the development host, with a flat profile, and the rest of `apply` was not traced.
+
+## The field port, once more
+
+The questions are how far 750 vehicles on 12 machines and 3,000 on 40 now are from the probe, and in which stage their late decisions lose the time.
