@@ -41,7 +41,7 @@ A link does not ask a follower that has its standing question, since that would 
 ## The moves that were billed late
 
 With 3,000 vehicles on 40 machines, some moves were [unbilled after 10 s](separate-machines.md#the-field-port-beside-the-bare-probe). The port's report now says whether such a move is still in its spool, or has been saved.
-It happened again in three runs of five, with 136 moves in the one whose nodes started only 4 s ahead. **None of the 19 that the reports printed was lost**: the federation had saved each by the end. In the two spools that we followed to their sending, the moves had waited there until just after the last statement.
+It happened again in three runs of five, with 136 moves in the one whose nodes started only 4 s ahead. **None of the 19 that the reports printed was lost**: the federation had saved each by the end. In the five spools that we followed, the moves had waited there until after the last statement.
 
 Every spool calls the one node that leads billing, and that node makes 400 to 700 handshakes a second. So its queue takes 5 s or more, and these made it worse.
 
