@@ -78,6 +78,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Backups](backup.md) | How is a running federation cut, when its frontiers are not logged? |
 | [Keys](keys.md) | Who is a table's row after the table was edited, and how does a start know that the files changed? |
 | [The stored format](stored-format.md) | What keeps old folders readable? |
+| [Upgrades without a stop](upgrades.md) | What must this release do so that the next can join it, and leave again? |
 | [Old formats](old-formats.md) | How do logs from before schedules go on, with no old rule left in the engine? |
 
 | The network | The question |
@@ -86,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Ticks](ticks.md) | How does a vehicle's tick take two datagrams in any weather? |
 | [A seat's core](seat-core.md) | What does a vehicle do in each tick, and why does that still cost twice what a model takes? |
 | [A vehicle's tick, packed](dense-vehicles.md) | How much of a vehicle's cost is cold memory, and should a surge's readings share datagrams? |
+| [The price of a vehicle's turn](price-of-a-turn.md) | What do a thread's turn and a spool's wake-up cost, and how many vehicles should share a thread? |
 | [A fleet that returns](returning-fleet.md) | Which handshakes does a vehicle need after an outage, and which can wait? |
 | [The cipher](cipher.md) | Which library seals a small packet soonest? |
 | [The timekeeper](timekeeper.md) | How do thousands of watchdogs share their threads? |
@@ -150,6 +152,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Cold memory](cold-memory.md) | Why does a worker's tick cost ten times its roofline, and what did each remedy gain? |
+| [Late workers](late-workers.md) | What does a worker cost on a host that is nearly full, and why do longer cycles not help there? |
 | [Where the time goes](where-the-time-goes.md) | At full size, what do a decision's stages and the host's cores do, beside the limit? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
