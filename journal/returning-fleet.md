@@ -72,4 +72,20 @@ These are single runs on two clusters, and the second one's hosts withheld more.
 
 **So the fleet is connected in about 3 s, but not all have fresh commands.** On the second cluster some zones were late with or without an outage: the run with none was 57% on time.
 
+### What is left
+
+Two more outages ran with 70acfc5f1, without the surge, on [a worse cluster](separate-machines.md#the-field-port-once-more). That build puts a host's 188 vehicles on one thread, where they had two.
+
+| | Within 3 s | The last |
+|---|---|---|
+| 3,000 connect at once and have seats, in four runs | 3,000, 2,994, 2,172, 2,906 | 2.9 to 5.0 s |
+| 3,000 have fresh commands after the outage | 2,678, 2,696 | 11 and 12 s |
+| 750 do | 725, 738 | 9.2 and 4.6 s |
+
+**The target is missed, and with 3,000 billing did not resume before either run ended**, 12 s after the nodes' return. 139 and 249 spools never got back, and billing rightly waited for them. With 750, one move was saved over 10 s late.
+
+We followed the second run. All 249 were on two hosts. Their calls to eight different nodes were all noticed about 8 s late, when those nodes had given up waiting for the rest of the handshake. So the delay is most likely the vehicles' own thread, which gives handshakes 1 ms in each turn.
+A client that does not see its first call get through dials the next copy or spare after 50 ms. That makes eight handshakes for each vehicle, which keeps the thread behind, and they fail together again.
+The next thing to try is one such handshake at a time while the thread is behind. A vehicle with a thread of its own should not meet this.
+
 A vehicle needs a directory, two leaders and four followers. The rest are the clock's poll while the nodes are too new to confirm the time, and the search for forgotten seats. Resuming TLS sessions, or a second thread for handshakes, was not tried.

@@ -325,3 +325,36 @@ On nine machines the three took 0.07, 1.2 and 0.5 s. Planning this federation ta
 ## The field port, once more
 
 The questions are how far 750 vehicles on 12 machines and 3,000 on 40 now are from the probe, and in which stage their late decisions lose the time.
+
+The machines and the network were [as before](#the-field-port-beside-the-bare-probe), with 70acfc5f1 and three seeds. **This was a bad cluster**: its hosts withheld 3 to 8 of the 48 cores and 14 to 25 of the 160, with up to 2.5 from one machine.
+
+| Vehicles | | On time at the vehicles, % | Informed, % | Released on time by the nodes, % | Takeovers |
+|---|---|---|---|---|---|
+| 750 | The probe | 88.8, 95.3, 99.7 | 95.4, 98.2, 99.8 | | |
+| | Without the surge | 97.7, 98.1, 94.5 | 85, 90, 84 | 99.9, 99.6, 99.6 | 3, 10, 7 |
+| | With it | 93.1, 92.8, 95.0 | 75, 57, 83 | 97.7, 99.3, 99.1 | 11, 6, 9 |
+| 3,000 | The probe | 86.6, 93.0, 82.2 | 91.6, 93.6, 94.3 | | |
+| | Without the surge | 89.1, 87.9, 94.5 | 61, 31, 66 | 98.7, 99.0, 98.8 | 35, 31, 34 |
+| | With it | 89.0, 80.8, 84.9 | 44, 21, 48 | 98.2, 97.5, 95.4 | 35, 43, 61 |
+
+By the medians the port misses less than twice what the probe does, at both sizes and even with the surge. **That says as much about the hosts as about the port.** Against the probe's figures on the earlier clusters, 750 vehicles would miss the target, and 3,000 would meet it only without the surge.
+The port itself has gained: with the surge, 3,000 were 53 to 61% on time before, where the hosts withheld less. Far fewer of its decisions are informed than the probe's, which has no yard. Late readings were again not counted as the probe counts them.
+
+`verify` found no violation. In the first run with 3,000 and no surge, 34 vehicles never got to work, and billing waited for three spools from its first second on. So no statement came, and the stop was suspended. One host had lost half of its cores and sent a sixth of what the others did, but that run had no trace.
+The trial counted no problem for the missing statements, since a stop need not wait for them. It now does once they are 10 s overdue. In the second such run two moves were saved over 10 s late, both from a host that lost half of its cores.
+
+### Where the time goes
+
+One more run of each kind had throw-away stamps. Beside it, each vehicles' host timed 200 bare datagrams a second to the nodes. The cells are milliseconds after the tag, as the median and p99. A release's come from the report.
+
+| | The vehicle sends its pose | A worker has it | The command is released | The vehicle has it | On time | Bare round trips over 20 ms |
+|---|---|---|---|---|---|---|
+| 750 | 2, 6 | 7, 20 | 14, 29 | 21, 45 | 98.3% | 1.9% |
+| 750 with the surge | 1, 8 | 7, 32 | 18, 33 | 25, 53 | 95.5% | 4.3% |
+| 3,000 | 2, 6 | 7, 32 | 19, 39 | 27, 59 | 95.7% | 3.0% |
+| 3,000 with the surge | 2, 7 | 8, 147 | 21, 136 | 28, 160 | 82.5% | 8.0% |
+
+- **The last hop makes most of the misses.** In the first three rows the nodes released 98.8 to 99.8% on time. The way back takes 7 ms at the median, where a bare datagram takes 3 to 4.
+- Those misses follow the vehicle's host. With 750, the three hosts that lost little were 98.6 to 99.5% on time, and the one that lost 1.5 cores was 95 and 86%.
+- **The largest part of a usual decision is between the worker and the release**: 7 to 13 ms, which has the wait for the zone's slowest reading and the commit. Those two were not told apart. It leaves 12 to 19 ms of slack.
+- In the surge of 3,000 the readings queue on their way up: 6.6% reached a worker after the deadline. Bare datagrams had a p99 of 60 ms that way and 20 ms back, so some of that queue is in the tunnel at the nodes.

@@ -8,12 +8,12 @@ import sys
 import tomllib
 from pathlib import Path
 
-from .books import Span
+from .books import SECOND_NS, Span
 from .items import check_items
 from .layout import Layout, lay_out
 from .processes import TAGWARDEN
 from .roster import draw_duties
-from .statements import check_statements
+from .statements import OVERDUE_NS, check_statements
 from .vehicles import commission, count_decisions, spools_in
 
 
@@ -51,6 +51,8 @@ def add_to_report(kit: Path, data: Path) -> list[str]:
     # A stop does not wait for the subscriber, which may so lack the last ones.
     verdict = check_statements(layout, spans, lines, lambda _: range(1), suspended=True, moves=billed.moves)
     problems = verdict.problems + billed.problems
+    if verdict.awaited * SECOND_NS > OVERDUE_NS:
+        problems.append(f"the last {verdict.awaited} statements never came")
     report["ledger"] = {**dataclasses.asdict(verdict), "problems": problems}
     print(f"ledger: {verdict.checked:,} statements came and {verdict.awaited:,} did not; "
           f"{verdict.moves:,} moves, {len(problems)} problems")
