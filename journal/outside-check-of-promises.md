@@ -90,6 +90,36 @@ A name in backticks is a check of [tests/outside](../tests/outside/README.md). *
 | The black box keeps each step, and `history` and `replay` show what the code saw. | By hand, across growth, a rollback and two changes |
 | `check` and `plan` refuse and predict what the manual says. | None |
 
+### Promises that came after 410dc3ca6
+
+| Promise | Check |
+|---|---|
+| Nodes are upgraded one at a time, and can go back with no loss until the finish. | `upgrade`, and all the checks above with `--upgrades` |
+| Clients need no upgrade. | The same, for `publish`, `tail` and the three roamers. By hand for spools, the bridge and Python. |
+| After the finish the earlier release is refused, and says why. | By hand, for seven commands and a replaced disk |
+| `simulate` gives a cluster's messages. | By hand. Eight random Python federations with delays, microsteps and a loop gave the same 3,982. None for seats or timeouts. |
+| `/healthz` and `/readyz` tell a node's state. | None |
+
+The next release is only a stand-in, which shares its libraries and its clients' protocol with this one.
+
+## What held
+
+All of this ran on one host of 32 cores, whose load was mostly 50 to 150, with folders in memory. No run broke a promise, but for [my own mistake](#my-own-mistake). The last column is after the product's last change.
+
+| | From 410dc3ca6 on | At c2fe91615 |
+|---|---|---|
+| Runs of tests/outside, on 3 to 7 nodes with three copies or five | 16 | 9 |
+| Faults of nodes and edits | 395 | 149 |
+| Moves between releases | 30 | 10 |
+| Edits and upgrades with a fault in their middle | 124 | 26 |
+| Kills and pauses of clients | 1,733 | 697 |
+| Saved messages of `publish` | 175,963 | 90,567 |
+| Deliveries to federates, on time and tardy | 2,942,405 and 297,267 | 1,306,209 and 83,003 |
+| Deliveries to sinks | 1,651,084 | 687,376 |
+| Roamers' readings, fresh commands and fail-safe stops | 146,428, 86,945 and 1,873 | 106,459, 68,358 and 1,380 |
+| Moves that grew, and those of them in gaps | 20,269 and 2,871 | 2,644 and 480 |
+| By hand: a node with pinned shards killed, frozen or rebooted amid `apply --stop`, and the bills | 46, and 46,324 | 13, and 10,098 |
+
 ## The finds
 
 All four are in messages that grow, which nobody had tested from outside. None needed a fault. Each came from asking what a rule does when it cannot be kept, and showed every time.
@@ -121,3 +151,22 @@ In all 20 runs no operator was needed, `verify` found no violation, and the ledg
 | The same with 300, in ten runs | From 1.8 s to over 6 s, with a median of 3.3 s | 1 s |
 
 The last row was alike with three copies or five, and whether or not one node stayed dead. Shards had leaders within 0.5 s of the restart, so the rest is [the fleet's return](returning-fleet.md). In calm, five copies took 1.21 times the cores of three, in one run each.
+
+At c2fe91615 each fault ran once more, with 120 vehicles, on any of 26 cores at a load of about 70. Nothing was lost again. A rack, or two nodes at once, cost one decision of 118,800, and the restart beside a dead node cost none. After all were killed, every vehicle was served 0.6 and 0.7 s after the restart.
+The reference port on four nodes was killed for 3 s once, and its longest gap was 5.06 s. So its brakes were back about 2 s after the restart, and F3 asks for 1 s.
+
+## The changed tests
+
+Every change to an existing test since 410dc3ca6 was read. No test was deleted, and none of a promise about data is looser. Three ask a little less:
+
+- Two cases of the governor show that it leaves a thread alone which is kept waiting for 1% of its time, where they had 5%. Its threshold moved with them.
+- The flood of `status` questions now sends `Ping`, which costs a node less. A client may no longer ask for more.
+- The runbook of vehicles takes any seat in what `force-off` prints, since three runbooks became one.
+
+## Not tried
+
+- Real power cuts, full disks, wrong clocks and separate machines.
+- More than 300 vehicles, and any deadline on a quiet host.
+- `--languages`, `--growth` and `--upgrades` under sanitizers. The tests run only their doctored records, so these three modes must be run by hand.
+- A real next release, whose `tw-python` an earlier node would start between the installation and its own restart.
+- The bridge and backups under random faults, and `mend` and trials beyond what `--edits` does.
