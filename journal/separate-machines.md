@@ -247,7 +247,7 @@ These single runs of 750 with the surge were on a third cluster, whose hosts wit
 **Billing is one shard, and all 3,000 spools call its three nodes.** Those hold over 3,000 sockets, and turned calls away. The planner counts a spool as one message a second. In d6f3cc2b7 a seat's port counts for 150 events. Billing stayed in one shard, but its node led fewer zones. One run gave 60.1% beside 63.7%, so it was reverted.
 
 **In four of seven runs with 3,000, 3 to 30 moves were unbilled after 10 s.** Nothing was billed twice or out of order. The vehicles concerned had no move billed at all. Of 13 that we looked at, nine began the run parked and first signed on 2 to 4 s into it, and four were on a host that lost half of its cores.
-We guess that the spool's first handshake starves behind real-time threads, at one end or the other. The spools were gone before we could look. This is open.
+We guess that the spool's first handshake starves behind real-time threads, at one end or the other. The spools were gone before we could look. It was [traced later](returning-fleet.md#the-moves-that-were-billed-late).
 
 Two earlier sets of runs with 3,000 were lost. In one, the kit threw the vehicles' figures away because the first host was late, which is mended. In the other we again destroyed the first host before seeing that its files had been too large to fetch.
 
@@ -289,14 +289,72 @@ The clock check first gave errors of 5 ms, since all hosts asked at once and met
 ## The unbilled moves, and a fleet that calls at once
 
 The questions are where the spools of the unbilled moves stand, and whether they still have them. One box has never shown it, so this takes the same 40 machines, with a trace of each spool's steps and each call.
-The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it.
+The same runs show how long 3,000 vehicles take to connect and to return, which one box cannot, since they fill it. A later cluster asked whether the mended handshakes do better.
 
-## A thousand machines, beside the bare probe
+The answers are in [A fleet that returns](returning-fleet.md#the-moves-that-were-billed-late). The first cluster's traces were lost, because we gave it back before reading that they had been too large to fetch. That is the third time.
 
-A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearse the scripts first.
+## Five hundred machines, beside the bare probe
 
-The farm refused more than 500, so the question is put to 500, at scale 5.
+A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearsed the scripts first.
 
-## The fleet again
+**The farm refused more than 500, so the thousand has still not run.** This is scale 5 at 8cce6f6ed: 100,000 federates and 10.2 million messages a second, on 83 cores. Runs took 14 s, in turn with the probe, on one seed. The first machine had eight cores, for the commands and the merge, and its node kept to one of them.
 
-The question is whether the mended handshakes bill every move, and bring 3,000 vehicles back within 3 s, on the same 40 machines.
+| Weather | | On time, % | Informed, % | The yard on time, % | Takeovers |
+|---|---|---|---|---|---|
+| Calm | The probe | 99.26, 99.08, 99.30 | 92.8, 93.1, 92.1 | 97.4, 97.0, 96.6 | |
+| | The port | **99.14, 99.73, 99.68** | 96.6, 98.3, 97.9 | 98.9, 99.5, 99.5 | 193, 191, 203 |
+| Ten kills, pauses and cuts in one run of 30 s | The port | 99.72 | 98.1 | 99.6 | 336 |
+| 1 ms of delay, 1% loss and 5 ms of skew | The probe | 99.17, 99.20, 99.23 | 88.3, 88.2, 88.3 | 94.4, 94.8, 93.7 | |
+| | The port | **95.07, 95.15, 94.54** | 79.6, 77.9, 78.0 | 86.2, 86.7, 88.0 | 447, 500, 551 |
+
+Every stop completed, and `verify` found no violation in any run. The earlier design had 74 to 90% in calm here. In calm the port now misses less than the probe by the medians, and as little as on 100 machines. **With loss it misses six times as much**, which is about the five times of the 100.
+The probe repairs nothing: a lost packet costs it a timeout, and the decision is still on time. The port sent 1.8 times the packets, took 103 cores and had more than twice the takeovers. Which of those makes its decisions late was not traced.
+The faults fell on any node, and two in three lead nothing, so that run says little about takeovers.
+
+| | Median node | The most | Nodes past the target |
+|---|---|---|---|
+| Sockets, in each weather | 76 to 84 | 292 to 394 | Up to 3 past 300 |
+| Packets a second, in calm and under faults | 750 to 1,030 | 5,500 to 5,960 | None past 6,000 |
+| The same with loss | 1,400 to 1,500 | 7,900 to 8,700 | 16 to 18 |
+
+The three with most sockets each lead a shard of billing, with 36 to 62 inbound links, beside one with deadlines.
+
+In one more calm run, `status` took 1.4, 0.7 and 0.7 s under load. An `apply` of one param to 15,000 guards took 6.8 s, and 6.2 s to undo. `stop` took 3.3 s. That run was 99.69% on time.
+On nine machines the three took 0.07, 1.2 and 0.5 s. Planning this federation takes the command 1.7 s on the development host, with a flat profile, and the rest of `apply` was not traced.
+
+## The field port, once more
+
+The questions are how far 750 vehicles on 12 machines and 3,000 on 40 now are from the probe, and in which stage their late decisions lose the time.
+
+The machines and the network were [as before](#the-field-port-beside-the-bare-probe), with 70acfc5f1 and three seeds. **This was a bad cluster**: its hosts withheld 3 to 8 of the 48 cores and 14 to 25 of the 160, with up to 2.5 from one machine.
+
+| Vehicles | | On time at the vehicles, % | Informed, % | Released on time by the nodes, % | Takeovers |
+|---|---|---|---|---|---|
+| 750 | The probe | 88.8, 95.3, 99.7 | 95.4, 98.2, 99.8 | | |
+| | Without the surge | 97.7, 98.1, 94.5 | 85, 90, 84 | 99.9, 99.6, 99.6 | 3, 10, 7 |
+| | With it | 93.1, 92.8, 95.0 | 75, 57, 83 | 97.7, 99.3, 99.1 | 11, 6, 9 |
+| 3,000 | The probe | 86.6, 93.0, 82.2 | 91.6, 93.6, 94.3 | | |
+| | Without the surge | 89.1, 87.9, 94.5 | 61, 31, 66 | 98.7, 99.0, 98.8 | 35, 31, 34 |
+| | With it | 89.0, 80.8, 84.9 | 44, 21, 48 | 98.2, 97.5, 95.4 | 35, 43, 61 |
+
+By the medians the port misses less than twice what the probe does, at both sizes and even with the surge. **That says as much about the hosts as about the port.** Against the probe's figures on the earlier clusters, 750 vehicles would miss the target, and 3,000 would meet it only without the surge.
+The port itself has gained: with the surge, 3,000 were 53 to 61% on time before, where the hosts withheld less. Far fewer of its decisions are informed than the probe's, which has no yard. Late readings were again not counted as the probe counts them.
+
+`verify` found no violation. In the first run with 3,000 and no surge, 34 vehicles never got to work, and billing waited for three spools from its first second on. So no statement came, and the stop was suspended. One host had lost half of its cores and sent a sixth of what the others did, but that run had no trace.
+The trial counted no problem for the missing statements, since a stop need not wait for them. It now does once they are 10 s overdue. In the second such run two moves were saved over 10 s late, both from a host that lost half of its cores.
+
+### Where the time goes
+
+One more run of each kind had throw-away stamps. Beside it, each vehicles' host timed 200 bare datagrams a second to the nodes. The cells are milliseconds after the tag, as the median and p99. A release's come from the report.
+
+| | The vehicle sends its pose | A worker has it | The command is released | The vehicle has it | On time | Bare round trips over 20 ms |
+|---|---|---|---|---|---|---|
+| 750 | 2, 6 | 7, 20 | 14, 29 | 21, 45 | 98.3% | 1.9% |
+| 750 with the surge | 1, 8 | 7, 32 | 18, 33 | 25, 53 | 95.5% | 4.3% |
+| 3,000 | 2, 6 | 7, 32 | 19, 39 | 27, 59 | 95.7% | 3.0% |
+| 3,000 with the surge | 2, 7 | 8, 147 | 21, 136 | 28, 160 | 82.5% | 8.0% |
+
+- **The last hop makes most of the misses.** In the first three rows the nodes released 98.8 to 99.8% on time. The way back takes 7 ms at the median, where a bare datagram takes 3 to 4.
+- Those misses follow the vehicle's host. With 750, the three hosts that lost little were 98.6 to 99.5% on time, and the one that lost 1.5 cores was 95 and 86%.
+- **The largest part of a usual decision is between the worker and the release**: 7 to 13 ms, which has the wait for the zone's slowest reading and the commit. Those two were not told apart. It leaves 12 to 19 ms of slack.
+- In the surge of 3,000 the readings queue on their way up: 6.6% reached a worker after the deadline. Bare datagrams had a p99 of 60 ms that way and 20 ms back, so some of that queue is in the tunnel at the nodes.
