@@ -62,4 +62,4 @@ A model that wrote none of them read every edit to an existing test or fixture u
 ## The oldest incident records on a full disk
 
 Seed 5000923 failed at 495e11460, since one copy lacked its first records. Its disk had run short while it kept 762 KB of them, so it dropped the oldest quarter after counting them, as [it should](../docs/internals/disks.md). No seed had reached that before, and the check knew only of records that a full disk never takes.
-The check now lets a copy whose disk was full lack records only if its own counts cover their times, and each input's timeouts and tardy messages. That is a new excuse, though a narrow one.
+The check now lets a copy whose disk was full lack its oldest records, and only if its own counts cover their times, and each input's timeouts and tardy messages. That is a new excuse, though a narrow one. A second reader had it confined to the oldest.

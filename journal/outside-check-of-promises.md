@@ -170,3 +170,5 @@ Every change to an existing test since 410dc3ca6 was read. No test was deleted, 
 - `--languages`, `--growth` and `--upgrades` under sanitizers. The tests run only their doctored records, so these three modes must be run by hand.
 - A real next release, whose `tw-python` an earlier node would start between the installation and its own restart.
 - The bridge and backups under random faults, and `mend` and trials beyond what `--edits` does.
+
+A second reader found a gap in the check of stale commands from C and Python roamers. It allows one further period always, where it should do so only after a fail-safe, and one fresh zone satisfies it. That was not mended.

@@ -49,7 +49,7 @@ Records records_on(World& world, ShardId shard, WorkerAddress copy, Index throug
   return found;
 }
 
-/// Whether the copy has counted each record that it lacks, as it must before it drops its oldest for room.
+/// Whether the copy lacks only its oldest records, and has counted them, as it must before it drops them.
 /// Both lists are sorted.
 bool has_counted(World& world, ShardId shard, WorkerAddress copy, const History& history,
                  const Records& expected, const Records& found) {
@@ -58,6 +58,8 @@ bool has_counted(World& world, ShardId shard, WorkerAddress copy, const History&
   const history::Evicted& counted = kept.evicted();
   std::map<Index, std::uint64_t> lacking;
   std::ranges::set_difference(expected.all, found.all, std::inserter(lacking, lacking.end()));
+  if (lacking.empty() || (!found.all.empty() && lacking.rbegin()->first >= found.all.front().first))
+    return false;
   history::Evicted owed;
   for (const Written& written : history.entries) {
     if (lacking.contains(written.entry.index)) owed.add({written.entry.index, {}, *written.entry.payload});

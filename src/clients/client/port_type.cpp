@@ -106,9 +106,13 @@ std::shared_ptr<Enumerators> make_enumerators(const std::shared_ptr<Hub>& hub, s
     type->learn_fields(facts);
     return facts;
   };
-  const auto learn = [=](const protocol::Ports& latest) {
+  const auto learn = [=](const protocol::Ports& latest) -> Facts {
     type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), latest.ports.at(0).schema);
-    return take_facts();
+    if (latest.generation > generation.value_or(latest.generation)) return take_facts();
+    // Another thread may since have given the type an older answer.
+    const Facts& facts = latest.facts.at(latest.ports.at(0).schema);
+    type->learn_fields(facts);
+    return facts;
   };
   const auto ask_again = [=] {
     return learn(hub->with_current([&](Hub& current) { return current.find_ports(question, nullptr, {}); }));
