@@ -57,13 +57,14 @@ Each was in a reader or writer of JSON, or in a change. The first came from read
 |---|---|---|
 | The bridge saved messages without a gained field for a minute. | A question that got no answer counted as a no. | A key is passed over only once the keeper of the table has denied it. Until then the message waits, unacknowledged. |
 | The same, with every node up. | Only 32 unknown keys were asked about in a minute, and vendors' own keys used those up. | One answer serves every message that came before it was asked for, so no limit is needed. |
-| `tail` printed and acknowledged a message without the field, when it was behind an `apply --stop`. | The keeper answered for another generation, which also counted as a no. | It ends with an error, and acknowledges nothing. A durable subscriber gets the message whole when it starts again. |
+| `tail` printed and acknowledged a message without the field, when it was behind an `apply --stop`. | The keeper answered for another generation, which also counted as a no. | It ends with an error, and acknowledges nothing. A durable subscriber gets the message whole when it starts again, which the bridge does by itself. |
 | A change connected two groups of ports whose rolled-back fields differed, and `wind` was read as `kg`. | The table left out whichever field objected. | The change is refused. |
 
 The price of the first is that a route's first message with a stray key waits for the deciding shard, though its own shard may be up. To save it and keep the whole in the file of dropped messages would wait for nothing, but the bill would already be wrong.
 For the third, asking the new generation would have let `tail` go on. But a change with `--lock-out` may give that place to another field, and an ended generation's directory knows only its plan, so nobody can tell the reader which happened. Storing the claims with the generation's end would, and was not built.
 
-By reading, two gaps are left. A keeper that was deposed a moment ago can deny a field that its successor has just taken. And ports that one route matches share their answers if they began with one type.
+A key that was denied is asked about again once a minute, so it is passed over for that long after it has become a field. The manual says so.
+By reading, two more gaps are left. A keeper that was deposed a moment ago can deny a field that its successor has just taken. And ports that one route matches share their answers if they began with one type.
 
 ## Wrong guesses
 

@@ -297,7 +297,7 @@ The answers are in [A fleet that returns](returning-fleet.md#the-moves-that-were
 
 A hundred were near the probe in calm. The question is whether anything grows from there to a thousand: the misses beside the probe's, a node's sockets and packets, and the time of `status`, `apply` and `stop`. Nine machines rehearsed the scripts first.
 
-**The farm refused more than 500, so the thousand has still not run.** This is scale 5 at 8cce6f6ed: 100,000 federates and 10.2 million messages a second, on 83 cores. Runs took 14 s, in turn with the probe, on one seed. The first machine had eight cores, for the commands and the merge, and its node kept to one of them.
+**We could not get more than 500 machines, so the thousand has still not run.** This is scale 5 at 8cce6f6ed: 100,000 federates and 10.2 million messages a second, on 83 cores. Runs took 14 s, in turn with the probe, on one seed. The first machine had eight cores, for the commands and the merge, and its node kept to one of them.
 
 | Weather | | On time, % | Informed, % | The yard on time, % | Takeovers |
 |---|---|---|---|---|---|
