@@ -140,3 +140,14 @@ The same passes ran these settings. Those of the old build met 14, 38 and 44 s o
 Bold figures are worse than all of the old build's. Only the smallest port's tail was so in every run, with 7, 8 and 8 ms. It was not traced. Our guess is that work inside a shard no longer hurries an entry.
 
 **Not measured:** a decision's stages, the threads' times at full size, the kernel's share, the ledger's delay, any run over 14 s, and the packages' build. No run here had `--verify`.
+
+## At full size
+
+These are of a59384d3, after [the collapse was traced](full-size.md). It ran in turn with 410dc3ca6, on fresh seeds. The command is `./dev port --field --nodes 8 --for 12s`, with logs in memory and syncs of 1 ms, on 32 cores that ran nothing else. Steal is of the whole command, which takes 27 to 70 s.
+
+| Three runs | 410dc3ca6: on time, % | Steal, s | a59384d3: on time, % | Steal, s |
+|---|---|---|---|---|
+| 3,000 vehicles | 4.9, 17.0, 0 | 384, 185, 8 | 17.9, 40.9, 72.3 | 260, 30, 13 |
+| 1,500 | 82.2, 77.3, 100 | 56, 99, 2 | 73.5, 99.13, 99.9998 | 106, 13, 0.4 |
+
+**The machines are still busy.** In a further run, a tick took 99 µs in calm and 101 in the surge, with the host full in both. The limit is 17.
