@@ -143,11 +143,98 @@ Bold figures are worse than all of the old build's. Only the smallest port's tai
 
 ## At full size
 
-These are of a59384d3, after [the collapse was traced](full-size.md). It ran in turn with 410dc3ca6, on fresh seeds. The command is `./dev port --field --nodes 8 --for 12s`, with logs in memory and syncs of 1 ms, on 32 cores that ran nothing else. Steal is of the whole command, which takes 27 to 70 s.
+These are of a59384d3, after [the collapse was traced](full-size.md). The command is `./dev port --field --nodes 8 --for 12s`, with logs in memory and syncs of 1 ms, on fresh seeds and 32 cores that ran nothing else.
+There were two sittings. In the first, it ran in turn with 410dc3ca6 on a contended host. The second began on a quiet one. Steal is of the whole command, which takes 36 to 70 s at this size.
 
-| Three runs | 410dc3ca6: on time, % | Steal, s | a59384d3: on time, % | Steal, s |
-|---|---|---|---|---|
-| 3,000 vehicles | 4.9, 17.0, 0 | 384, 185, 8 | 17.9, 40.9, 72.3 | 260, 30, 13 |
-| 1,500 | 82.2, 77.3, 100 | 56, 99, 2 | 73.5, 99.13, 99.9998 | 106, 13, 0.4 |
+| 3,000 vehicles, on the quiet host | With the surge, three runs | Without it, one run | The limit |
+|---|---|---|---|
+| On time, % | **87.3, 99.2, 94.6** | 99.9992, which is all but 25 | |
+| Informed, % | 65.5, 89.9, 77.8 | 99.906 | |
+| The yard on time, % | 90.5, 100, 97.3 | 100 | |
+| Fail-safe stops | 108,054, 30,599, 68,979 | 103 | |
+| A decision's age: typical | 17.9, 15.5, 16.6 ms | 13.3 ms | About 4 ms |
+| The slowest 1% | 85, 39, 74 ms | 25 ms | |
+| The slowest 0.1% | 212, 88, 318 ms | 29 ms | |
+| Cores in use: nodes, vehicles | 16.6-17.1, 11.1-11.8 | 15.3, 9.4 | 4.9 together |
+| µs for a vehicle's tick, from those cores | 92-96 | 82 | 17. The host has 107. |
+| Datagrams for a tick, at the vehicles | 2.60-2.66 | 2.38 | 2 |
+| The one large lapse, in s of tags; the surge is from 4 to 7 | 4.0-8.6, 4.3-7.3, 4.1-7.7 | None has over 4 misses | |
+| Misses outside that lapse | 27, 21, 48 | 25 | |
+| Takeovers | 2, 1, 3 | 0 | 0 |
+| Steal, s | 0.6, 0.4, 0.7 | 0.4 | |
 
-**The machines are still busy.** In a further run, a tick took 99 µs in calm and 101 in the surge, with the host full in both. The limit is 17.
+The second run had `--verify`. It found no violation, and its 12 statements of 17,726 moves were exact.
+
+Threads' times come from `/proc`, in one more run of each sitting. The sampler shares the host. **Neither run has a true calm**, since the quiet one's lapse lasted from 4.3 to 9.6 s, and the other's throughout.
+
+| µs for a vehicle's tick | Quiet, in the surge | From 7.5 to 11.5 s | Contended, in the surge | From 7.5 to 11.5 s | The limit |
+|---|---|---|---|---|---|
+| All | 100 | 97 | 101 | 99 | 17 |
+| The vehicles' client threads; their other threads | 38.8; 5.1 | 34.1; 5.4 | 35.2; 6.9 | 35.4; 7.3 | 9 |
+| The edges | 16.6 | 16.5 | 15.6 | 16.3 | 8 with the next three |
+| The workers | 32.7 | 32.2 | 37.8 | 34.2 | |
+| The logs' threads | 5.2 | 5.3 | 3.8 | 4.1 | |
+| The bulk workers and other threads | 1.6 | 3.0 | 1.3 | 1.7 | |
+| The busiest thread's share of a core | 0.64 | 0.61 | 0.71 | 0.61 | |
+| Threads that could run and had no core; the real-time ones | 337; 27 | 267; 14 | 645; 38 | 547; 37 | |
+| Cores withheld by the host | 0.01 | 0.04 | 0.35 | 0.42 | |
+| On time, % of the whole run | 85.4 | | 62.9 | | |
+
+**The machines are busy, and no one thread is.** Calm takes 25 of the 32 cores, at nearly five times the limit. The surge takes all, so its 100 µs are what the host had, and not what the port wanted. The last decisions are last because of the surge: all but 21 to 48 of a quiet run's misses are in the lapse that it starts.
+
+**The host decides how far it falls.** These are all the other runs of 12 s.
+
+| | On time, % | Steal, s |
+|---|---|---|
+| 3,000 vehicles at 410dc3ca6 | 4.9, 17.0, 0 | 384, 185, 8 |
+| At a59384d3, in turn with those | 17.9, 40.9, 72.3 | 260, 30, 13 |
+| With `--verify`; without the surge | 20.7; 28.4 | 224; 202 |
+| At 3d5efb6d1, on the development host, the last with `--verify` and an exact ledger | 95.5, 98.4, 92.2 | 16, 11, 9 |
+| 1,500 vehicles at 410dc3ca6 | 82.2, 77.3, 100 | 56, 99, 2 |
+| At a59384d3, in turn with those | 73.5, 99.13, 99.9998 | 106, 13, 0.4 |
+| On the quiet host, with `--verify` and an exact ledger | 99.9999 | 0.4 |
+
+No run of the old build at full size stopped cleanly, and their slowest 0.1% took 32 to 37 s. The new one's took 5.8 s at worst. Its two runs with over 220 s of steal did not stop cleanly either, and the verified one of those checked no statement.
+With 1,500 and little steal, the old build took 9.9 + 6.7 cores, and the new one 8.7 + 5.6 in the same sitting.
+
+**Wrong guess.** [One quiet run](full-size.md#where-that-leaves-it) had missed only 2 decisions, on 23.5 cores, and we hoped that the full size now fitted. None of these runs with the surge came near it, and they took 27 cores or more. We did not find out how much of that difference is the processors' and how much the seed's.
+
+### Faults, changes and length
+
+Each was run once, but for the outage. Chaos and growth ran at half size, since the full size misses with no fault at all.
+
+| Setting | Steal, s | Result |
+|---|---|---|
+| 3,000 vehicles for five minutes | 60 | **It had not ended after 380 s**, and was killed, so there is no report. It held up to 46 GiB of files in memory. Whether it was behind, or still counting, is not known. |
+| 3,000, `--changes --verify` for 24 s | 97 | Killed after 70 s, with no report. That limit may have been too short. |
+| 3,000, every node down from 3 to 9 s of 28 | 3 | **45.4% on time, and the lapse lasted to the end.** Billing was still waiting for moves, and the stop was not clean. A first try of 33 s, with 28 s of steal, was killed after 90 s. |
+| 1,500, `--chaos` for 120 s | 4 | 10,088 of 17.5 million missed, in 45 lapses. The largest had 4,139 in 0.22 s. There were 65 takeovers and 6,423 fail-safe stops. |
+| 1,500, `--grow --verify` for 24 s | 4 | 25 of 3.2 million missed, 22 of them in 70 ms. The ledger was exact. **The command failed**, since the run ended before the carriers had been renewed. |
+| 750, five copies on five nodes in three racks, two killed at once for 3 s, `--verify` | 0.2 | 7 of 594,000 missed, all within 20 ms. It was 98.8% informed, and the ledger was exact. |
+| The same with no fault: five copies; three | 5; 3 | 5.9 cores of nodes; 4.4. The first missed 6,062, all but 2 in its first 0.2 s of timing, and the second none. |
+| 750, `--surge 25` | 4 | The zones outside the surge were 83.7% on time. The one lapse was from 4.0 to 7.4 s. |
+
+### The reference port
+
+70acfc5f1, whose product is the same, ran in turn with 410dc3ca6. No run met over 0.4 s of steal.
+
+| Worst of three: on time, %; informed, %; p99.9, ms. Then the range of cores | 410dc3ca6 | 70acfc5f1 |
+|---|---|---|
+| 4 nodes | 100; 100; 12. 3.6-4.0 | 100; **99.86; 29**. 3.5-**4.3** |
+| 8 nodes, `--free-running` | 100; 99.85; 22. 6.68-7.13 | 100; 100; 11. 6.45-**7.19** |
+| 8 nodes on one real disk | 98.7; 98.4; 56. 3.8-4.2 | 100; 99.92; 22. 3.8-4.2 |
+| 4 nodes, `--scale 0.01 --unaligned` | 100; 100; 8. 0.8-1.1 | 100; 100; 8. 0.7-0.9 |
+| 4 nodes, syncs of 5 ms | 100; 99.82; 24. 4.1-5.0 | 100; 99.97; 22. 4.3-4.4 |
+| 4 nodes, all killed for 3 s | 46.8; 48.0; 3,500. 3.7-4.2 | 48.9; **45.8**; 3,500. 3.6-4.1 |
+| 300 vehicles on 3 nodes that send 10 ms late | 98.1; 2.55; 46. 2.3-2.7 | 98.3; 2.55; 46. 2.1-2.2 |
+| 4 nodes, `--gateways 16 --unaligned` | 99.6; 99.2; 76. 4.2-4.9 | 100; 100; 12. 4.2-4.3 |
+| 8 nodes, a leader cut off for 2 s | 100; 99.94; 25. 3.6-4.0 | **99.997**; 99.97; 21. 3.7-3.8 |
+
+Bold figures are worse than all of the old build's. Each is of one run in three, and none was traced. The cut cost 53 decisions in that run.
+
+### What stands in the way
+
+Cost does. With 1,500 vehicles a surging tick once took 1.2 to 1.35 times a calm one, so the full size would want 30 to 33 cores then. To leave a fifth of the host idle, about a fifth of that must go. The vehicles take 44% of a surging tick, the workers 33% and the edges 17%.
+After that comes recovery: a lapse outlasts its surge by up to 2.6 s, and a fleet that has lost all its nodes is not back after 19 s.
+
+**Not measured:** a decision's stages, threads' times in a true calm at this size, the kernel's share, the ledger's delay, chaos or a rolling upgrade at full size, a shortage of a fifth of the cores, the scattered shapes, the peers, and the packages' build. A few repairs came after a59384d3, and only the three runs of 3d5efb6d1 have those repairs.
